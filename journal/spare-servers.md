@@ -42,11 +42,30 @@ A later tester (a model) still counted appends on two copies in three cases. The
 | The same with a disk that stays slow | 1,442, 1,462 | The same, and the spare ends its quarantine only between its slow syncs. | The same |
 | Four one-way cuts among five servers | 450 | A member that reached one peer won the compare-and-set, although another reached two. | The leader replaces such a proposal by a handoff, at most once a second for each shard, since its observations may be outdated. |
 | The same, after that fix | 119, 118 | The badly connected server had already become the only member, with two witnesses. | Its proposal waits for up to 3 s while another holder reaches two servers. The others then fence the shard and reopen it. |
-| The same, after both | 0, 132 | Probably no commit had followed the appointment of the witnesses, so [nobody else could recover](stored-decisions.md#wrong-guesses). The simulator shows that case. | Open |
+| The same, after both | 0, 132 | Probably no commit had followed the appointment of the witnesses, so [nobody else could recover](stored-decisions.md#wrong-guesses). The simulator shows that case. | The primary [tells its witnesses](#telling-the-witness) directly. |
 
 Two real runs of each of the first two faults had no append on two copies.
 
 Delaying every such proposal at the leader would have covered all of them with one rule. It was rejected by reasoning: each second failure would wait for the whole delay, and a copy would still be lost when that is too short.
+
+## Telling the witness
+
+Rebooted controllers know a witness only if a primary has stored its appointment. A commit proves that to the witness, but waits for every copy, including one that is cut off and not yet suspected.
+
+The measure is a sweep in the simulator: a primary is cut from all servers but one, at random intervals, and the shard's other proposals are dropped until a second after the last cut. The table counts the schedules that led to two copies.
+
+| Option | Intervals up to 300 ms; 5 and 6 servers | Up to 900 ms; 5 to 7 servers |
+|---|--:|--:|
+| Only a commit | 4 of 120 | Not run |
+| Start the witness's stream after the primary's sync | Not built: every failover would wait for two syncs in a row | |
+| A message at each tick until the commit | 0 of 120 | 2 of 180. The fence or the next cut came before the tick. |
+| **The same, and at once after the sync** (chosen) | Not run | 1 of 540 |
+
+It costs one message of a few bytes for each witness when a primary changes its copies. The witness keeps the fact in memory, so the commit remains the proof after its restart. This was not run on real processes.
+
+**What remains.** If every witness is cut off as it is appointed, none has a segment, and no server but the primary can bound the commits. `UnreachedWitnessesScenarioTest` is expected to fail.
+
+**The model.** With five versions, `reboots.pml` first violated P2 with this step. The model had kept a witness established after adopting a configuration without it, whereas the code takes a bound only from a current witness. The adoption now clears that state.
 
 ## Wrong guesses
 

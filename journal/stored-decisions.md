@@ -36,7 +36,7 @@ Every write of one server's view file was made to fail. It continued alone with 
 
 ## Wrong guesses
 
-- **The window before a witness's first commit is a millisecond.** A commit also waits for a copy that is cut off but not yet suspected, so a series of cuts can leave every witness without one. The shard then [continues on two copies](spare-servers.md#two-copies-for-an-instant). Telling the witness directly that its appointment is stored would close that, and was not built.
+- **The window before a witness's first commit is a millisecond.** A commit also waits for a copy that is cut off but not yet suspected, so a series of cuts can leave every witness without one. The shard then [continues on two copies](spare-servers.md#two-copies-for-an-instant). The primary now also [tells the witness](spare-servers.md#telling-the-witness) that its appointment is stored.
 - **The server that reopens need not store the fence, since it stores the reopening before it commits.** The model passed with four versions and failed with five: that server can die first, and another replaces it at the floor.
 - **A learner that is about to join is no copy.** The first test of the join passed on the old code, because a returning server of three becomes a witness first. It needs a fourth server.
 

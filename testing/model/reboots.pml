@@ -21,6 +21,7 @@
 #define STORED_JOIN 8
 #define STORED_SOLE_MEMBER 9
 #define ESTABLISHED_WITNESS 10
+#define STORED_APPOINTMENT 11
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -55,7 +56,7 @@ Configuration stored[SERVERS];
 /* The possible successors in the proposals that each server has stored for that version. */
 byte proposed_successors[SERVERS];
 
-/* The witnesses that have seen a commit since their appointment. */
+/* The witnesses that know, from a commit or a message, that a member has stored their appointment. */
 byte established_witnesses;
 byte tails[SERVERS];
 
@@ -173,10 +174,16 @@ end:
       try_commit(s);
       print_state('c')
     }
+  :: d_step { CONTAINS(log.current.members, s) && !log.current.is_fenced ->
+      WHEN(HAS(STORED_APPOINTMENT)) store_view(s) END;
+      established_witnesses = log.current.copies & ~log.current.members;
+      print_state('a')
+    }
   :: d_step {
       CONTAINS(awaited_servers, s) ->
       WHEN(HAS(VIEW_ADOPTION) && IS_FROZEN && stored[s].version > log.current.version)
         copy_configuration(stored[s], log.current);
+        established_witnesses = established_witnesses & log.current.copies & ~log.current.members;
         is_floor_outdated = true;
         await_successors()
       END;

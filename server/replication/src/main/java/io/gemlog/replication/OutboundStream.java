@@ -3,6 +3,7 @@ package io.gemlog.replication;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.AppointmentStored;
 import io.gemlog.protocol.message.PeerMessage.Commit;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.PeerMessage.StartStream;
@@ -141,6 +142,13 @@ final class OutboundStream {
     if (peer != null && sentCommitSequence < storage.getCommitSequence()) {
       sentCommitSequence = storage.getCommitSequence();
       peer.send(new Commit(replica.getShard(), streamId, sentCommitSequence));
+    }
+  }
+
+  /** Tells a witness that the primary's disk has its appointment. */
+  void sendAppointmentStored() {
+    if (peer != null && witnessVersion > 0) {
+      peer.send(new AppointmentStored(replica.getShard(), witnessVersion));
     }
   }
 

@@ -341,6 +341,7 @@ public final class Primary implements ReplicaRole {
       context.throttle().getHandoffRamp().recordCommits(recordCount);
       context.loads().addRecords(replica.getShard(), recordCount);
     }
+    announceStoredAppointments();
     replicaSet.onTick();
     reads.onTick(context.settings().soleStallTimeoutNanos());
     listener.onTick(nowNanos);
@@ -397,7 +398,7 @@ public final class Primary implements ReplicaRole {
     unstoredChangeCount++;
     context.storage().sync(storedTask);
     if (hasNewWitness(previousCopies)) {
-      // A recovery relies on a witness alone only once that has seen a commit.
+      // A commit proves to the witness that its appointment is stored, also after its restart.
       if (storage.getCommitSequence() == storage.getLastSequence()) {
         appendRecord(null, Change.NONE);
       }
@@ -415,10 +416,22 @@ public final class Primary implements ReplicaRole {
     return false;
   }
 
+  /** The commit that would prove them to new witnesses may wait for a copy that is cut off. */
+  private void announceStoredAppointments() {
+    if (announcesCommit
+        && unstoredChangeCount == 0
+        && storage.getDurableSequence() >= epochStartSequence) {
+      for (OutboundStream copy : replicaSet.getCopies()) {
+        copy.sendAppointmentStored();
+      }
+    }
+  }
+
   private void onChangeStored() {
     if (--unstoredChangeCount > 0 || state == State.STOPPED) {
       return;
     }
+    announceStoredAppointments();
     if (state == State.SERVING && commitLimit == Long.MAX_VALUE) {
       long backlog = storage.getLastSequence() - storage.getCommitSequence();
       sliceRecords = Math.max(backlog / BACKLOG_SLICE_COUNT, MIN_SLICE_RECORDS);

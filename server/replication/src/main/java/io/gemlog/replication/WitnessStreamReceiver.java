@@ -2,6 +2,7 @@ package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
+import io.gemlog.protocol.message.PeerMessage.AppointmentStored;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.protocol.message.PeerMessage.StartStream;
 import io.gemlog.replication.peer.Peer;
@@ -23,6 +24,9 @@ final class WitnessStreamReceiver {
   /** The version that appointed this process, or 0 if it is no witness. */
   private long witnessVersion;
 
+  /** The latest {@link #witnessVersion} that a primary has reported as stored, or 0. */
+  private long storedWitnessVersion;
+
   private long epoch;
   private long streamId;
   private @Nullable Follower follower;
@@ -34,6 +38,10 @@ final class WitnessStreamReceiver {
 
   boolean isAppointed() {
     return witnessVersion != 0;
+  }
+
+  boolean isAppointmentStored() {
+    return isAppointed() && storedWitnessVersion == witnessVersion;
   }
 
   /** Ends the stream unless both the appointment and the epoch remain. */
@@ -55,6 +63,13 @@ final class WitnessStreamReceiver {
   boolean tryHandleMessage(Peer sender, ShardMessage message) {
     if (message instanceof StartStream start && start.witnessVersion() != 0) {
       startStream(sender, start);
+      return true;
+    }
+    if (message instanceof AppointmentStored stored) {
+      if (stored.witnessVersion() == witnessVersion
+          && sender.getMember().equals(replica.getConfiguration().getPrimary())) {
+        storedWitnessVersion = witnessVersion;
+      }
       return true;
     }
     return follower != null && follower.tryContinueStream(sender, message);

@@ -85,6 +85,7 @@ public final class MessageCodec {
     registerType(76, PeerMessage.RecordsResult.class, PeerMessage.RecordsResult::readFrom);
     registerType(77, PeerMessage.FetchInventory.class, PeerMessage.FetchInventory::readFrom);
     registerType(78, PeerMessage.InventoryResult.class, PeerMessage.InventoryResult::readFrom);
+    registerType(79, PeerMessage.AppointmentStored.class, PeerMessage.AppointmentStored::readFrom);
     registerType(69, PeerMessage.PauseNotice.class, PeerMessage.PauseNotice::readFrom);
     registerType(70, PeerMessage.Leaving.class, PeerMessage.Leaving::readFrom);
     registerType(71, PeerMessage.SpaceReport.class, PeerMessage.SpaceReport::readFrom);

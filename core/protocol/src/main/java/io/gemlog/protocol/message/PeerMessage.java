@@ -276,6 +276,22 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
+  /**
+   * The primary's disk has the configuration that appointed the recipient at {@code
+   * witnessVersion}.
+   */
+  record AppointmentStored(int shard, long witnessVersion) implements ShardMessage {
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(witnessVersion);
+    }
+
+    static AppointmentStored readFrom(ByteReader reader) {
+      return new AppointmentStored(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
   /** The sender durably holds the primary's records through {@code durableSequence}. */
   record Acknowledge(int shard, long streamId, long durableSequence) implements ShardMessage {
 
@@ -369,6 +385,8 @@ public sealed interface PeerMessage extends Message {
    *
    * @param firstCompleteIncarnation the sender's disk provably has everything that this and all
    *     later incarnations have synced to it
+   * @param appointmentStored whether the sender is a witness that has received an {@link
+   *     AppointmentStored}
    * @param usable false if an earlier recovery has abandoned the history of the replica
    * @param tail the last record of the replica
    */
@@ -377,6 +395,7 @@ public sealed interface PeerMessage extends Message {
       long version,
       CommitBound bound,
       long firstCompleteIncarnation,
+      boolean appointmentStored,
       boolean usable,
       Position commit,
       Position tail,
@@ -385,7 +404,10 @@ public sealed interface PeerMessage extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeVarLong(shard).writeVarLong(version).writeEnum(bound);
-      writer.writeVarLong(firstCompleteIncarnation).writeBoolean(usable);
+      writer
+          .writeVarLong(firstCompleteIncarnation)
+          .writeBoolean(appointmentStored)
+          .writeBoolean(usable);
       commit.writeTo(writer);
       tail.writeTo(writer);
       writer.writeList(segments, SegmentRange::writeTo);
@@ -397,6 +419,7 @@ public sealed interface PeerMessage extends Message {
           reader.readVarLong(),
           reader.readEnum(CommitBound.values()),
           reader.readVarLong(),
+          reader.readBoolean(),
           reader.readBoolean(),
           Position.readFrom(reader),
           Position.readFrom(reader),

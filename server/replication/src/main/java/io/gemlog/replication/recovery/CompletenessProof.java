@@ -50,7 +50,8 @@ public record CompletenessProof(
 
   /**
    * Returns whether a responder has stored the fence which controllers with old disks would await.
-   * They may not know a witness until a commit has followed its appointment, nor a target.
+   * They may not know a witness until a primary has stored its appointment, which a later commit
+   * also proves, nor a target.
    */
   public boolean hasAwaitedResponder() {
     return hasAllHolders()
@@ -64,6 +65,7 @@ public record CompletenessProof(
     List<SegmentRange> segments = inventory.segments();
     return inventory.bound() != CommitBound.NONE
         && (configuration.findMember(serverId) != null
+            || inventory.appointmentStored()
             || (!segments.isEmpty()
                 && segments.getLast().commit().isAfter(segments.getLast().start())));
   }
@@ -107,6 +109,7 @@ public record CompletenessProof(
                 full.version(),
                 configuration.findMember(serverId) == null ? CommitBound.NONE : full.bound(),
                 full.firstCompleteIncarnation(),
+                full.appointmentStored(),
                 full.usable(),
                 full.commit(),
                 full.tail(),

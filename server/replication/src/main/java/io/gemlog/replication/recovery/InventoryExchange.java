@@ -121,6 +121,7 @@ public final class InventoryExchange {
         configuration.version(),
         getCommitBound(),
         context.storage().getFirstCompleteIncarnation(),
+        replica.isAppointmentStored(),
         salvaging || replica.isUsable(),
         replica.getStorage().getCommitPosition(),
         replica.getStorage().getLastPosition(),

@@ -246,6 +246,7 @@ class CompletenessProofTest {
             9,
             CommitBound.PRESUMED,
             2,
+            false,
             true,
             Position.ZERO,
             Position.ZERO,
@@ -262,6 +263,7 @@ class CompletenessProofTest {
             9,
             bound,
             rebootedIds.contains(serverId) ? 2 : 1,
+            false,
             true,
             Position.ZERO,
             new Position(1, sequence),
@@ -278,7 +280,15 @@ class CompletenessProofTest {
     inventories.put(
         serverId,
         new Inventory(
-            0, 9, CommitBound.CERTAIN, 1, true, Position.ZERO, Position.ZERO, List.of(segment)));
+            0,
+            9,
+            CommitBound.CERTAIN,
+            1,
+            false,
+            true,
+            Position.ZERO,
+            Position.ZERO,
+            List.of(segment)));
   }
 
   private void addReplacedDisk(int serverId) {

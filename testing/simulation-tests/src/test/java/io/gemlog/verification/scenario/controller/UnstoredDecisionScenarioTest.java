@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.message.ControlMessage.Propose;
+import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.AppointmentStored;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
@@ -43,6 +45,21 @@ final class UnstoredDecisionScenarioTest extends DiskExchangeScenario {
     runFor(ofMillis(50));
     assertThat(append.future()).isNotDone();
     assertEntryNumber(append.future(), 2);
+  }
+
+  @Test
+  void witnessLearnsThatItsAppointmentIsStoredOnlyAfterTheSyncOfThePrimary() {
+    startNodes(List.of(spare));
+    runFor(ofSeconds(3));
+    var notices = messages.select(AppointmentStored.class).to(spare);
+    messages.select(Acknowledge.class).from(backup1).drop();
+    primary.getDisk().stallWorker(Storage.LOG_WORKER_NAME, ofMillis(250));
+    crash(backup2);
+    waitForMembers(primary, backup1);
+
+    runFor(ofMillis(200));
+    assertThat(notices.getSent()).isEmpty();
+    waitUntil(notices::wasSent);
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.gemlog.verification.scenario.ShardScenario;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts leave the primary with a single peer, and it proposes before the other servers. */
 final class OneWayCutsScenarioTest extends ShardScenario {
@@ -49,9 +48,6 @@ final class OneWayCutsScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no commit has followed the appointment of a witness, so nobody else can recover",
-      withExceptions = AssertionError.class)
   void formerMembersReplaceTheOnlyMemberAfterCutsWithoutACommit() {
     cutFromPrimary(List.of(backup1));
     waitForMembers(primary, backup2);
