@@ -1,0 +1,28 @@
+# The loss of a zone
+
+## Problem
+
+With 402 servers on busy machines, [a zone was paused for 8 s](where-the-time-goes.md). 0.2.0 had needed 1.6 s for that. Now almost no save completed during the pause, and the cluster had not recovered 90 s later.
+
+The leader suspended three servers, and then sent no heartbeat for 300 ms. Five leaders followed in 5 s, and 18 in 80 s. Each was sent every undecided proposal again, and ran the leader's code for the first time. When the zone returned, each server was opening about 230 connections a second.
+
+The simulator had never shown it, since it charges no time by default. With 135 servers and 75 µs for each message of a controller, it does.
+
+## Causes and changes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A server repeated its report of a silence every 3 ms, for up to 400 ms | In the simulator, 10,600 observations in 400 ms, from 90 servers | After the first 30 ms, every 15 ms: 3,400 |
+| The leader examined every proposal on arrival, planned every suspension in one iteration, and decided up to 1 MiB at once | The servers sent 31,000 proposals in the first second | Entries of 128 KiB. Proposals wait unexamined, and suspensions unplanned, while the next entry is full. |
+| The verdicts on slowness visited every link 20 times a second, in quadratic time | 42% of the leader's event loop, without any fault | Linear time, and an interval of 0.5 ms for each server |
+| A controller ran on C1 and the serial collector, whose young generation never grew | Collections took 14% of the time. The planner's garbage was promoted, and the heap reached 2.7 GiB and a pause of 721 ms. | G1 and C2, except in a small local cluster |
+| Each name lookup started a thread, which blocks the loop until that thread has run | 6% of a server's loop in a profile, which omits the wait. An overdue peer and every new connection cause a lookup. | A pool, whose threads another thread starts |
+| A client opened a relay to every silent server, through the others | The connections, and the code | At most 8 unanswered relays |
+| The threshold of each silent peer was computed from all peers, several times a tick | 5% to 8% of a server's loop | Once |
+
+In the simulator, the first two changes together removed the zone from all 5,400 shards in under 0.4 s and without an election, against 1.0 to 1.2 s and one election. The changes were not measured apart.
+
+## What failed
+
+- **A narrower search for spare servers.** A server had logged the status of 57 peers in the median, where placement gives it 10, and each failed peer adds two to the search. Adding one instead changed nothing in the simulator: both had 22 peers, because a witness is a peer of the primary but not of the backup. It was not kept.
+- **Dropping repeated proposals by their contents** was not built. A proposal that waits for its turn finds its shard decided, which costs as little.
