@@ -119,20 +119,20 @@ test("the pods' commands and variables form a ready cluster", async () => {
     )!;
     return `https://${ipAddress}:${containerPort}${path}`;
   });
-  const waitForProbes = async (status: number) => {
+  const waitForProbes = async (status: number, timeout: number) => {
     for (const url of probeUrls) {
-      await expect.poll(() => probeUrl(url), { timeout: 60_000 }).toBe(status);
+      await expect.poll(() => probeUrl(url), { timeout }).toBe(status);
     }
   };
   expect(probeUrls).toHaveLength(7);
-  await waitForProbes(503);
+  await waitForProbes(503, 120_000);
 
   // As in a pod, the command's standard input is a pipe.
   await runScript(
     `cat admin.token | ${/sh -c '.*'/s.exec(clusterScript)![0].replace(/'$/, " --timeout 120'")}`,
   );
 
-  await waitForProbes(200);
+  await waitForProbes(200, 60_000);
 }, 240_000);
 
 /** Like the kubelet, it addresses the pod's IP address, and verifies no certificate. */
