@@ -61,7 +61,10 @@ export class ChangeDatabase {
     added: ChangeRecord[],
     removed: (ChangeKey | IDBKeyRange)[],
   ): Promise<void> {
-    const transaction = this.database.transaction(STORE_NAME, "readwrite");
+    // Strict commits queue behind the disk, and a reload aborts the queue: see journal/library-assumptions.md.
+    const transaction = this.database.transaction(STORE_NAME, "readwrite", {
+      durability: "relaxed",
+    });
     const store = transaction.objectStore(STORE_NAME);
     added.forEach((record) => store.put(record));
     removed.forEach((key) => store.delete(key));
