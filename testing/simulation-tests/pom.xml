@@ -48,7 +48,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${tests.jvmOptions} -XX:+UseParallelGC</argLine>
+          <argLine>${tests.jvmOptions} -Xmx3g</argLine>
           <skipTests>${simulation.skipTests}</skipTests>
         </configuration>
       </plugin>
