@@ -300,13 +300,23 @@ final class MembershipPolicy {
         && successor != null
         && stableNanos >= context.settings().handoffDelayNanos()
         && (mayBecomePrimary(successor) || !targets.contains(context.self().serverId()))
-        && context
-            .throttle()
-            .getHandoffRamp()
-            .admitsHandoff(replica.getShard(), successor, context.loop().getNanoTime())
-        && context.throttle().tryPlannedStep()) {
+        && tryAdmitHandoff(successor)) {
       proposePrimary(successor, "handoff to the preferred primary");
     }
+  }
+
+  /**
+   * The previous primary has compiled its code, and its load may be what congests this server. See
+   * journal/suspensions-near-saturation.md.
+   */
+  private boolean tryAdmitHandoff(Member successor) {
+    Throttle throttle = context.throttle();
+    return replica.isPreviousPrimary(successor)
+        ? throttle.tryReturnStep()
+        : throttle
+                .getHandoffRamp()
+                .admitsHandoff(replica.getShard(), successor, context.loop().getNanoTime())
+            && throttle.tryPlannedStep();
   }
 
   private boolean mayBecomePrimary(Member backup) {

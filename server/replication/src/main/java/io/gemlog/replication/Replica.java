@@ -65,6 +65,7 @@ public final class Replica {
   private int copyCount;
 
   private long installedNanos;
+  private @Nullable Member previousPrimary;
   private long nextFenceNanos;
   private boolean active;
   private boolean closed;
@@ -156,6 +157,11 @@ public final class Replica {
   /** Returns the receiving end of the stream, which outlives the change from learner to backup. */
   Follower getFollower() {
     return follower;
+  }
+
+  /** Returns whether the current primary has taken this shard from the process {@code member}. */
+  boolean isPreviousPrimary(Member member) {
+    return member.equals(previousPrimary);
   }
 
   long getInstalledNanos() {
@@ -294,6 +300,9 @@ public final class Replica {
     predecessor = next.version() == previous.version() + 1 ? previous : null;
 
     installedNanos = context.loop().getNanoTime();
+    if (previous.version() > 0 && !next.getPrimary().equals(previous.getPrimary())) {
+      previousPrimary = previous.getPrimary();
+    }
     undecidedProposal = null;
     proposedFloor = null;
     copyCount = next.getCopyCount();

@@ -22,6 +22,15 @@ final class PrimaryBalancer {
 
   private static final double LOAD_HYSTERESIS = 0.25;
 
+  /**
+   * Above this mean rate, the hysteresis falls in proportion, down to that of counts: the busiest
+   * server then limits the cluster. See journal/suspensions-near-saturation.md.
+   */
+  private static final double HIGH_LOAD = 4_000;
+
+  /** The rest of a shard's weight is constant, and stands for its reads and subscriptions. */
+  private static final double LOAD_SHARE = 0.75;
+
   private long[] reportedLoads = new long[0];
   private double[] smoothedLoads = new double[0];
 
@@ -66,10 +75,17 @@ final class PrimaryBalancer {
     boolean loaded = totalLoad >= MIN_SIGNIFICANT_LOAD * serverCount;
     Map<Integer, Double> serverWeights = new HashMap<>();
     for (int shard = 0; shard < weights.length; shard++) {
-      weights[shard] = loaded ? 0.5 + 0.5 * smoothedLoads[shard] * weights.length / totalLoad : 1;
+      weights[shard] = loaded ? 1 + LOAD_SHARE * (smoothedLoads[shard] * weights.length / totalLoad - 1) : 1;
       serverWeights.merge(layout.getTargets(shard).getFirst().id, weights[shard], Double::sum);
     }
-    double minGain = (loaded ? LOAD_HYSTERESIS : COUNT_HYSTERESIS) * weights.length / serverCount;
+    double hysteresis =
+        loaded
+            ? Math.clamp(
+                LOAD_HYSTERESIS * HIGH_LOAD * serverCount / totalLoad,
+                COUNT_HYSTERESIS,
+                LOAD_HYSTERESIS)
+            : COUNT_HYSTERESIS;
+    double minGain = hysteresis * weights.length / serverCount;
     ToDoubleFunction<Server> weightOf = server -> serverWeights.getOrDefault(server.id, 0.0);
     int moveCount = 0;
     for (ShardConfiguration configuration : shards) {

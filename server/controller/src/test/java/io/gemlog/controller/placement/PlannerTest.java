@@ -301,6 +301,33 @@ class PlannerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"30, false", "600, true"})
+  void moderateImbalanceIsWorthHandoffsOnlyAtAHighLoad(long shardRate, boolean expectsBalance) {
+    placeShards(6, 240, 1);
+    List<ShardLoad> loads =
+        IntStream.range(0, 240).mapToObj(view::getShard)
+            .map(
+                shard ->
+                    new ShardLoad(
+                        shard.shard(), shardRate * (shard.targets().getFirst() == 1 ? 5 : 4) / 4, 0))
+            .toList();
+    planner.recordLoads(1, loads);
+    for (int round = 0; round < 100; round++) {
+      converge();
+    }
+
+    Map<Integer, Long> ratesByServer =
+        loads.stream()
+            .collect(
+                Collectors.groupingBy(
+                    load -> view.getShard(load.shard()).targets().getFirst(),
+                    Collectors.summingLong(ShardLoad::recordsPerSecond)));
+    double meanRate = loads.stream().mapToLong(ShardLoad::recordsPerSecond).sum() / 6.0;
+    assertThat(Collections.max(ratesByServer.values()) < 1.1 * meanRate).isEqualTo(expectsBalance);
+    assertThat(planRound()).isEmpty();
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 100, 1.4", "3, 100, 1.4", "3, 4, 3"})
   void growthFromThreeServersSplitsEvenlyAndKeepsPeersBounded(
       int zones, int step, double maxMovedShare) {

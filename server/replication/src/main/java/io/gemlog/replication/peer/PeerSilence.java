@@ -34,7 +34,7 @@ final class PeerSilence {
   private boolean waitWasAnnounced;
   private long waitStartNanos = NOT_WAITING;
   private long silenceNanos;
-  private long lastSilentNanos = Long.MIN_VALUE;
+  private long lastReportNanos = Long.MIN_VALUE;
   private long receivedBytes;
   private final DecayingPeak burstThreshold = new DecayingPeak(BURST_HALF_LIFE_NANOS);
   private final DecayingPeak recurringThreshold = new DecayingPeak(RECURRING_HALF_LIFE_NANOS);
@@ -80,9 +80,6 @@ final class PeerSilence {
     } else {
       waitStartNanos = Math.min(nowNanos, waitStartNanos + pauseNanos);
       silenceNanos = nowNanos - waitStartNanos;
-      if (silenceNanos >= settings.minSuspensionTimeoutNanos()) {
-        lastSilentNanos = nowNanos;
-      }
     }
   }
 
@@ -100,9 +97,13 @@ final class PeerSilence {
     cancelWait();
   }
 
-  /** Returns whether a reportable silence has lasted until shortly before {@code timeNanos}. */
+  void recordReport(long nowNanos) {
+    lastReportNanos = nowNanos;
+  }
+
+  /** Returns whether a silence exceeded its threshold until shortly before {@code timeNanos}. */
   boolean wasSilentAt(long timeNanos) {
-    return lastSilentNanos >= timeNanos - settings.failureTimeoutNanos();
+    return lastReportNanos >= timeNanos - settings.failureTimeoutNanos();
   }
 
   void cancelWait() {

@@ -30,6 +30,18 @@ public final class SilenceMonitor {
    */
   private static final int MEAN_DELAY_FACTOR = 6;
 
+  /**
+   * It is also at least this multiple of the ticks' mean lateness beyond {@link
+   * #NORMAL_LATENESS_NANOS}, which grows as the loop saturates. A server without spare capacity
+   * cannot take over a peer's load. See journal/suspensions-near-saturation.md.
+   */
+  private static final int LATENESS_FACTOR = 120;
+
+  private static final long NORMAL_LATENESS_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** The number of ticks over which their lateness is averaged. */
+  private static final int LATENESS_SMOOTHING = 256;
+
   private final EventLoop loop;
   private final ReplicationSettings settings;
   private final Member self;
@@ -38,6 +50,7 @@ public final class SilenceMonitor {
   private final Runnable tickTask = this::onTick;
   private boolean ticking;
   private long lastTickNanos;
+  private long meanLatenessNanos;
   private boolean hasReportedSilence;
 
   /** False while this server must get no primary, because it is stopping or quarantined. */
@@ -85,6 +98,8 @@ public final class SilenceMonitor {
   private void onTick() {
     long nowNanos = loop.getNanoTime();
     long pauseNanos = Math.max(0, nowNanos - lastTickNanos - MAX_TICK_NANOS);
+    long latenessNanos = nowNanos - lastTickNanos - pauseNanos - TICK_NANOS;
+    meanLatenessNanos += (latenessNanos - meanLatenessNanos) / LATENESS_SMOOTHING;
     ticking = false;
     boolean anySilent = false;
     for (Peer peer : peers.getWatchedPeers()) {
@@ -133,6 +148,7 @@ public final class SilenceMonitor {
         Math.max(
             measured.silence.getMinThresholdNanos(),
             measured.silence.getBurstThresholdNanos(nowNanos));
+    thresholdNanos = Math.max(thresholdNanos, getSaturationThresholdNanos());
     long[] sharedThresholds = new long[peers.getWatchedPeers().size()];
     int index = 0;
     for (Peer peer : peers.getWatchedPeers()) {
@@ -144,6 +160,12 @@ public final class SilenceMonitor {
     }
     Arrays.sort(sharedThresholds);
     return Math.max(thresholdNanos, sharedThresholds[sharedThresholds.length / 2]);
+  }
+
+  private long getSaturationThresholdNanos() {
+    return Math.min(
+        LATENESS_FACTOR * (meanLatenessNanos - NORMAL_LATENESS_NANOS),
+        settings.failureTimeoutNanos() / 2);
   }
 
   /**
@@ -165,6 +187,7 @@ public final class SilenceMonitor {
               latency.getCause(),
               peers.isUnreachable(peer)));
       if (isSilent(peer, nowNanos)) {
+        peer.silence.recordReport(nowNanos);
         silentPeers.add(
             new SilentPeer(
                 peer.getMember(),

@@ -48,6 +48,9 @@ public final class Throttle {
   /** A change that restores no lost copy counts this many times. */
   private static final int PLANNED_CHANGE_COST = 16;
 
+  /** The same for a handoff that undoes a failover. */
+  private static final int RETURN_CHANGE_COST = 4;
+
   /** The order of waiting steps. */
   public enum Priority {
     /** Continues a copy. It waits for no active step, which may depend on it at another server. */
@@ -179,6 +182,11 @@ public final class Throttle {
   /** Returns whether to move a replica or a primary now, and counts it if so. */
   public boolean tryPlannedStep() {
     return tryChange(PLANNED_CHANGE_COST);
+  }
+
+  /** Returns whether to hand a shard back to its previous primary now, and counts it if so. */
+  public boolean tryReturnStep() {
+    return tryChange(RETURN_CHANGE_COST);
   }
 
   private boolean tryChange(int cost) {

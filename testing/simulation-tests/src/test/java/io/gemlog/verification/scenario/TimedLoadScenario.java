@@ -62,6 +62,13 @@ public class TimedLoadScenario extends ClusterScenario {
     runFor(ofSeconds(2));
   }
 
+  /** Counts the shards whose primary is not the preferred one. */
+  public final long countDisplacedPrimaries() {
+    return cluster.getMonitor().getShards().stream()
+        .filter(shard -> shard.getPrimary().serverId() != shard.targets().getFirst())
+        .count();
+  }
+
   /** Runs for {@code period}, and then until its appends have succeeded. */
   public final Measurement measureAppends(Duration period) {
     appends.clear();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
+import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.verification.scenario.TimedLoadScenario;
 import io.gemlog.verification.scenario.TimedLoadScenario.Measurement;
 import java.util.List;
@@ -40,6 +41,28 @@ final class FailoverDrillScenarioTest {
     scenario.cluster.getServers().getFirst().getMachine().getProcess().pause();
 
     assertThat(scenario.measureAppends(ofSeconds(5)).getMinCopyCount()).isEqualTo(3);
+  }
+
+  @Test
+  void drillsOnANoisyHostDoNotMakeALaterSuspensionARelapse() {
+    TimedLoadScenario scenario = new TimedLoadScenario(6, SHARD_COUNT, LOW_RATE);
+    SimulatedMachine machine = scenario.cluster.getServers().getFirst().getMachine();
+    for (int count = 0; count < 50; count++) {
+      // An announced pause is no reason for a suspension.
+      machine.getProcess().setExpectsPause(true);
+      scenario.runFor(ofMillis(200));
+      machine.stallCpu(ofMillis(30));
+      scenario.runFor(ofMillis(100));
+    }
+    machine.getProcess().setExpectsPause(false);
+    scenario.runFor(ofSeconds(5));
+
+    machine.stallCpu(ofMillis(150));
+    scenario.runFor(ofSeconds(1));
+    assertThat(scenario.countDisplacedPrimaries()).isPositive();
+    scenario.runFor(ofSeconds(5));
+
+    assertThat(scenario.countDisplacedPrimaries()).isZero();
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
  */
 final class SuspensionScenarioTest extends TimedLoadScenario {
   private static final Duration MAX_SAVE_LATENCY = ofMillis(50);
+  private static final Delay CONGESTED_DISK = Delay.ofMicros(15_000, 20_000);
 
   private final List<ClusterNode> servers = cluster.getServers();
   private final ClusterNode suspect = servers.getFirst();
@@ -57,6 +58,34 @@ final class SuspensionScenarioTest extends TimedLoadScenario {
 
     assertThat(measureAppends(ofSeconds(10)).getLatency(100)).isLessThan(MAX_SAVE_LATENCY);
     assertThat(cluster.getUnconvergedShards()).isEmpty();
+  }
+
+  @Test
+  void saturatedServersOutwaitABriefPauseButNotALongOne() {
+    for (ClusterNode server : servers) {
+      new NoisyHost(
+          simulation, List.of(server.getMachine()), ofMillis(1), Delay.ofMicros(3_000, 4_000));
+    }
+    runFor(ofSeconds(5));
+
+    suspect.getMachine().stallCpu(ofMillis(80));
+    runFor(ofSeconds(1));
+    assertThat(removedServerIds).isEmpty();
+
+    suspect.getMachine().getProcess().pause();
+    assertOnlySuspectIsReplacedWithin(ofMillis(300));
+  }
+
+  @Test
+  void congestedServersReturnTheShardsOfASuspendedPrimary() {
+    TimedLoadScenario large = new TimedLoadScenario(4, 120, Settings.DEFAULTS);
+    large.cluster.getServers().getFirst().getMachine().stallCpu(ofMillis(100));
+    large.cluster.getServers().forEach(server -> server.getDisk().setLatency(CONGESTED_DISK));
+
+    large.runFor(ofSeconds(8));
+
+    assertThat(large.removedServerIds).hasSize(1);
+    assertThat(large.countDisplacedPrimaries()).isZero();
   }
 
   @Test
