@@ -266,8 +266,7 @@ final class LoopThread implements FairExecutor {
       runFlushes(clientFlushes);
       flushEndNanos = System.nanoTime();
       flushNanos =
-          (FLUSH_SMOOTHING * flushNanos + flushEndNanos - startNanos)
-              / (FLUSH_SMOOTHING + count);
+          (FLUSH_SMOOTHING * flushNanos + flushEndNanos - startNanos) / (FLUSH_SMOOTHING + count);
     }
   }
 

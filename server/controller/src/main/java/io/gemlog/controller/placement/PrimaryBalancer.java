@@ -75,7 +75,8 @@ final class PrimaryBalancer {
     boolean loaded = totalLoad >= MIN_SIGNIFICANT_LOAD * serverCount;
     Map<Integer, Double> serverWeights = new HashMap<>();
     for (int shard = 0; shard < weights.length; shard++) {
-      weights[shard] = loaded ? 1 + LOAD_SHARE * (smoothedLoads[shard] * weights.length / totalLoad - 1) : 1;
+      weights[shard] =
+          loaded ? 1 + LOAD_SHARE * (smoothedLoads[shard] * weights.length / totalLoad - 1) : 1;
       serverWeights.merge(layout.getTargets(shard).getFirst().id, weights[shard], Double::sum);
     }
     double hysteresis =

@@ -305,11 +305,14 @@ class PlannerTest {
   void moderateImbalanceIsWorthHandoffsOnlyAtAHighLoad(long shardRate, boolean expectsBalance) {
     placeShards(6, 240, 1);
     List<ShardLoad> loads =
-        IntStream.range(0, 240).mapToObj(view::getShard)
+        IntStream.range(0, 240)
+            .mapToObj(view::getShard)
             .map(
                 shard ->
                     new ShardLoad(
-                        shard.shard(), shardRate * (shard.targets().getFirst() == 1 ? 5 : 4) / 4, 0))
+                        shard.shard(),
+                        shardRate * (shard.targets().getFirst() == 1 ? 5 : 4) / 4,
+                        0))
             .toList();
     planner.recordLoads(1, loads);
     for (int round = 0; round < 100; round++) {
