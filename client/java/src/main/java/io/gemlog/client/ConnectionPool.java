@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The client's connections, one per address, and the identity that they present. */
 final class ConnectionPool {
+  /** If more servers are silent, they have probably failed, and relays would burden the others. */
+  private static final int MAX_RELAY_HANDSHAKES = 8;
+
   final EventLoop loop;
   final Network network;
   final @Nullable ClientTls tls;
@@ -63,8 +66,15 @@ final class ConnectionPool {
     return getConnection(view.getServer(member.serverId()).location().address());
   }
 
-  /** Returns a random server that answers directly and could relay to {@code target}, or null. */
+  /**
+   * Returns a random server that answers directly and could relay to {@code target}. Returns null
+   * if there is none, or while {@link #MAX_RELAY_HANDSHAKES} are unanswered.
+   */
   @Nullable Address findRelay(ServerConnection target) {
+    if (connections.values().stream().filter(ServerConnection::isAwaitingRelay).count()
+        >= MAX_RELAY_HANDSHAKES) {
+      return null;
+    }
     List<ServerConnection> relays =
         connections.values().stream()
             .filter(

@@ -144,6 +144,10 @@ final class ServerConnection implements ConnectionHandler {
     return relayed;
   }
 
+  boolean isAwaitingRelay() {
+    return relayed && socket != null && !ready;
+  }
+
   boolean isReady() {
     return ready;
   }

@@ -4,6 +4,7 @@ import io.gemlog.protocol.Address;
 import io.gemlog.runtime.DnsCache;
 import io.gemlog.runtime.EventLoop;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -13,6 +14,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Resolves host names without blocking the loop, which owns it.
  *
- * <p>A lookup runs on a thread of its own, at most one per host. The last good answer stays in use
+ * <p>A lookup occupies a thread, and each host has at most one. The last good answer stays in use
  * during a refresh and after a failed one, so a DNS outage does not cut off nodes that are running.
  * A new connection waits briefly for a fresh answer, since the host may have moved.
  */
@@ -45,6 +51,15 @@ final class AddressResolver {
 
   /** How long a new connection waits for a lookup, if there is an earlier answer. */
   private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long IDLE_THREAD_TIMEOUT_NANOS = 3 * REFRESH_INTERVAL_NANOS;
+
+  private static final Executor LOOKUP_THREADS =
+      createPool("resolve", /* coreSize= */ 0, new SynchronousQueue<>());
+
+  /** Starting a thread blocks until it has run, which takes milliseconds on a busy machine. */
+  private static final Executor DISPATCHER =
+      createPool("resolve-dispatch", /* coreSize= */ 1, new LinkedBlockingQueue<>());
 
   private static final int MAX_WAITERS_PER_HOST = 1024;
   private static final int MAX_PORT = 0xffff;
@@ -154,9 +169,20 @@ final class AddressResolver {
       host.refreshDeadlineNanos = loop.getNanoTime() + REFRESH_TIMEOUT_NANOS;
       loop.schedule(REFRESH_TIMEOUT_NANOS, () -> runWaiters(host));
     }
-    Thread thread = new Thread(() -> runLookup(name, host), "resolve-" + name);
-    thread.setDaemon(true);
-    thread.start();
+    DISPATCHER.execute(() -> LOOKUP_THREADS.execute(() -> runLookup(name, host)));
+  }
+
+  private static Executor createPool(String name, int coreSize, BlockingQueue<Runnable> queue) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            coreSize,
+            Integer.MAX_VALUE,
+            IDLE_THREAD_TIMEOUT_NANOS,
+            TimeUnit.NANOSECONDS,
+            queue,
+            new DefaultThreadFactory(name, /* daemon= */ true));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   private static Host createHost(String name) {

@@ -8,8 +8,10 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -34,6 +36,24 @@ final class AddressResolverTest {
     answer.complete(InetAddress.getLoopbackAddress());
     assertThat(takeNext(results))
         .isEqualTo(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
+  }
+
+  @Test
+  void lookupsReuseTheirThreads() throws Exception {
+    int lookupCount = 100;
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    AddressResolver resolver =
+        new AddressResolver(
+            fixture.runtime,
+            host -> {
+              threads.add(Thread.currentThread());
+              return new InetAddress[] {InetAddress.getLoopbackAddress()};
+            });
+    for (int index = 0; index < lookupCount; index++) {
+      resolve(resolver, new Address("host" + index, 1));
+      takeNext(results);
+    }
+    assertThat(threads).hasSizeLessThan(lookupCount);
   }
 
   @Test
