@@ -208,6 +208,9 @@ public final class LaunchOptions {
     if (isCrowdedServer(id)) {
       options.removeIf(SELECTS_COLLECTOR);
       options.addAll(readJvmOptions("crowded-server"));
+    } else if (role == Role.CONTROLLER && serverCount <= MAX_UNCROWDED_SERVERS) {
+      options.removeIf(SELECTS_COLLECTOR);
+      options.addAll(readJvmOptions("small-controller"));
     } else if (role == Role.SERVER && areHugePagesOptional()) {
       options.add("-XX:+UseTransparentHugePages");
     }
