@@ -33,7 +33,10 @@ final class CommandQueue {
   static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(CommandQueue.class);
-  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** About 2,000 proposals, which take a small part of the election timeout to decide. */
+  private static final int MAX_BATCH_BYTES = 128 << 10;
+
   private static final int MAX_QUEUED_BYTES = 32 << 20;
 
   private record Pending(Command command, int bytes, Consumer<Optional<Message>> callback) {}
@@ -45,6 +48,7 @@ final class CommandQueue {
   private final DeferredTask sendTask;
   private final Queue<Pending> queue = new ArrayDeque<>();
   private final long term;
+  private Runnable decisionListener = () -> {};
   private long queuedBytes;
   private boolean inFlight;
   private boolean rolledBack;
@@ -62,6 +66,16 @@ final class CommandQueue {
   /** Returns whether the log is known to be behind what a server has seen. */
   boolean isRolledBack() {
     return rolledBack;
+  }
+
+  /** Returns whether a further command would wait for a later entry than the next. */
+  boolean hasFullBatch() {
+    return queuedBytes >= MAX_BATCH_BYTES;
+  }
+
+  /** Sets what runs after each entry is applied, and before the next is decided. */
+  void setDecisionListener(Runnable listener) {
+    decisionListener = listener;
   }
 
   /** Queues a command that has no reply. */
@@ -136,6 +150,7 @@ final class CommandQueue {
           for (int index = 0; index < batch.size(); index++) {
             batch.get(index).callback().accept(entry.replies().get(index));
           }
+          decisionListener.run();
           sendTask.request();
         });
   }

@@ -97,6 +97,7 @@ final class Leader {
   private final RegistrationGuard registrations;
   private final RebootGuard reboots;
   private final Suspensions suspensions;
+  private final ProposalQueue proposals;
   private final Planner planner;
   private final SplitManager splits;
   private final ArbiterManager arbiters;
@@ -129,6 +130,7 @@ final class Leader {
         new Liveness(
             loop, state, slowness, context.settings().get(ControllerSettings.REPAIR_DELAY));
     suspensions = new Suspensions(loop, state, commands, liveness, slowness);
+    proposals = new ProposalQueue(commands, this::submitProposals);
     relayedContacts = new RelayedContacts(loop, state);
     registrations = new RegistrationGuard(state, liveness, this::handleRegister);
     planner =
@@ -186,20 +188,7 @@ final class Leader {
       case Propose propose when propose.proposals().getFirst().isDiskPosition() ->
           handleRelayedPosition(
               propose.proposer(), propose.proposals().getFirst().durablePosition().sequence());
-      case Propose propose -> {
-        List<Proposal> undecided =
-            propose.proposals().stream()
-                .filter(
-                    proposal ->
-                        canDecide(proposal) && !isRedundantFence(propose.proposer(), proposal))
-                .flatMap(proposal -> liveness.filterProposal(propose.proposer(), proposal).stream())
-                .flatMap(
-                    proposal -> suspensions.filterProposal(propose.proposer(), proposal).stream())
-                .toList();
-        if (!undecided.isEmpty()) {
-          commands.submitCommand(new Request(new Propose(propose.proposer(), undecided)));
-        }
-      }
+      case Propose propose -> proposals.addRequest(propose);
       case AdvanceTime advance
           when advance.expectedMillis() == state.getView().getMetadata().reachedTimeMillis() ->
           commands.submitCommand(new Request(advance));
@@ -215,6 +204,19 @@ final class Leader {
       }
       case RaiseFloors request -> submitRequest(request, connection);
       default -> {}
+    }
+  }
+
+  private void submitProposals(Propose propose) {
+    List<Proposal> undecided =
+        propose.proposals().stream()
+            .filter(
+                proposal -> canDecide(proposal) && !isRedundantFence(propose.proposer(), proposal))
+            .flatMap(proposal -> liveness.filterProposal(propose.proposer(), proposal).stream())
+            .flatMap(proposal -> suspensions.filterProposal(propose.proposer(), proposal).stream())
+            .toList();
+    if (!undecided.isEmpty()) {
+      commands.submitCommand(new Request(new Propose(propose.proposer(), undecided)));
     }
   }
 

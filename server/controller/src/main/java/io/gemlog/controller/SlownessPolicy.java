@@ -10,8 +10,10 @@ import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,8 +78,13 @@ final class SlownessPolicy {
     Set<Member> running = new HashSet<>();
     Set<Member> isolated = new HashSet<>();
     Map<Member, List<Link>> linksByServer = new LinkedHashMap<>();
+    Map<Integer, Set<Member>> observedByServerId = new HashMap<>();
     for (PeerObservation observation : observations) {
       Member observer = observation.sender();
+      // Siblings share their faults and their paths, so they are one observer.
+      Set<Member> observedServers =
+          observedByServerId.computeIfAbsent(
+              Partitions.getServerId(observer.serverId()), _ -> new HashSet<>());
       running.add(observer);
       List<PeerDelay> delays =
           observation.delays().stream()
@@ -88,13 +95,10 @@ final class SlownessPolicy {
         isolated.add(observer);
       } else if (!slowCauses.containsKey(observer)) {
         for (PeerDelay delay : delays) {
-          List<Link> links = linksByServer.computeIfAbsent(delay.server(), _ -> new ArrayList<>());
-          // Siblings share their faults and their paths, so they are one observer.
-          if (links.stream()
-              .noneMatch(
-                  link ->
-                      Partitions.areSiblings(link.observer().serverId(), observer.serverId()))) {
-            links.add(new Link(observer, delay));
+          if (observedServers.add(delay.server())) {
+            linksByServer
+                .computeIfAbsent(delay.server(), _ -> new ArrayList<>())
+                .add(new Link(observer, delay));
           }
         }
       }
@@ -226,6 +230,7 @@ final class SlownessPolicy {
             .map(PeerDelay::cause)
             .toList();
     return Collections.max(
-        causes, Comparator.comparingInt(cause -> Collections.frequency(causes, cause)));
+        new LinkedHashSet<>(causes),
+        Comparator.comparingInt(cause -> Collections.frequency(causes, cause)));
   }
 }

@@ -35,6 +35,9 @@ final class Suspensions {
   /** The verdicts visit every link, so they are updated no more often than this. */
   private static final long VERDICT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** In a large cluster, the interval is this much for each server. */
+  private static final long VERDICT_INTERVAL_NANOS_PER_SERVER = TimeUnit.MICROSECONDS.toNanos(500);
+
   private final EventLoop loop;
   private final ClusterState state;
   private final ShardIndex shardIndex;
@@ -83,7 +86,8 @@ final class Suspensions {
       decisionTask.request();
       if (!verdictsScheduled) {
         verdictsScheduled = true;
-        loop.schedule(VERDICT_INTERVAL_NANOS, verdictTask);
+        long scaledNanos = VERDICT_INTERVAL_NANOS_PER_SERVER * state.getView().getServers().size();
+        loop.schedule(Math.max(VERDICT_INTERVAL_NANOS, scaledNanos), verdictTask);
       }
     }
   }
@@ -162,7 +166,9 @@ final class Suspensions {
       liveness.sendToServer(server, new RequestObservation());
     }
     for (Member server : actions.suspensions()) {
-      if (nowNanos >= nextPlanNanos.getOrDefault(getServerId(server), 0L)) {
+      // The next observation repeats a suspension for which the next entry has no capacity.
+      if (nowNanos >= nextPlanNanos.getOrDefault(getServerId(server), 0L)
+          && !commands.hasFullBatch()) {
         suspendServer(server, nowNanos);
       }
     }

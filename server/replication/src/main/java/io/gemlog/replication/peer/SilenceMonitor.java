@@ -42,6 +42,15 @@ public final class SilenceMonitor {
   /** The number of ticks over which their lateness is averaged. */
   private static final int LATENESS_SMOOTHING = 256;
 
+  /**
+   * A report is repeated at every tick for this long, in which the leader usually decides. The loss
+   * of a zone would otherwise send it 333 observations a second from every other server.
+   */
+  private static final long URGENT_REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** Between later repetitions. The leader forgets a report after 25 ms. */
+  private static final long REPEAT_INTERVAL_NANOS = 5 * TICK_NANOS;
+
   private final EventLoop loop;
   private final ReplicationSettings settings;
   private final Member self;
@@ -52,6 +61,11 @@ public final class SilenceMonitor {
   private long lastTickNanos;
   private long meanLatenessNanos;
   private boolean hasReportedSilence;
+
+  /** When the first of the consecutive observations with a silent peer was sent. */
+  private long firstReportNanos;
+
+  private long lastObservationNanos;
 
   /** False while this server must get no primary, because it is stopping or quarantined. */
   private boolean available = true;
@@ -101,20 +115,19 @@ public final class SilenceMonitor {
     long latenessNanos = nowNanos - lastTickNanos - pauseNanos - TICK_NANOS;
     meanLatenessNanos += (latenessNanos - meanLatenessNanos) / LATENESS_SMOOTHING;
     ticking = false;
-    boolean anySilent = false;
     for (Peer peer : peers.getWatchedPeers()) {
       // From the failure timeout on, the members propose by themselves.
       if (peer.silence.isWaiting()
           && peer.silence.getSilenceNanos() < settings.failureTimeoutNanos()) {
         measureSilence(peer, nowNanos, pauseNanos);
-        anySilent |= isSilent(peer, nowNanos);
         startTicking(nowNanos);
       }
     }
+    boolean anySilent = !listSilentPeers(nowNanos).isEmpty();
     if (anySilent) {
       peers.getProbeSchedule().raiseAlert();
     }
-    if (anySilent || hasReportedSilence) {
+    if (anySilent != hasReportedSilence || (anySilent && isRepetitionDue(nowNanos))) {
       sendObservation();
     }
     if (hasReportedSilence) {
@@ -132,23 +145,39 @@ public final class SilenceMonitor {
     }
   }
 
-  private boolean isSilent(Peer peer, long nowNanos) {
-    long silenceNanos = peer.silence.getSilenceNanos();
-    return silenceNanos >= settings.minSuspensionTimeoutNanos()
-        && silenceNanos < settings.failureTimeoutNanos()
-        && silenceNanos >= getThresholdNanos(peer, nowNanos);
+  private boolean isRepetitionDue(long nowNanos) {
+    return nowNanos - firstReportNanos <= URGENT_REPORT_NANOS
+        || nowNanos - lastObservationNanos >= REPEAT_INTERVAL_NANOS;
+  }
+
+  private List<SilentPeer> listSilentPeers(long nowNanos) {
+    List<SilentPeer> silentPeers = new ArrayList<>();
+    long sharedThresholdNanos = -1;
+    for (Peer peer : peers.getWatchedPeers()) {
+      long silenceNanos = peer.silence.getSilenceNanos();
+      if (silenceNanos >= settings.minSuspensionTimeoutNanos()
+          && silenceNanos < settings.failureTimeoutNanos()) {
+        if (sharedThresholdNanos < 0) {
+          sharedThresholdNanos = computeSharedThresholdNanos(nowNanos);
+        }
+        long thresholdNanos =
+            Math.max(
+                Math.max(sharedThresholdNanos, peer.silence.getMinThresholdNanos()),
+                peer.silence.getBurstThresholdNanos(nowNanos));
+        if (silenceNanos >= thresholdNanos) {
+          silentPeers.add(new SilentPeer(peer.getMember(), silenceNanos, thresholdNanos));
+        }
+      }
+    }
+    return silentPeers;
   }
 
   /**
    * A burst that half of the peers share is this server's or the network's, and counts for all. So
    * does any peer's recurring pause, since the servers run the same code under a similar load.
    */
-  private long getThresholdNanos(Peer measured, long nowNanos) {
-    long thresholdNanos =
-        Math.max(
-            measured.silence.getMinThresholdNanos(),
-            measured.silence.getBurstThresholdNanos(nowNanos));
-    thresholdNanos = Math.max(thresholdNanos, getSaturationThresholdNanos());
+  private long computeSharedThresholdNanos(long nowNanos) {
+    long thresholdNanos = getSaturationThresholdNanos();
     long[] sharedThresholds = new long[peers.getWatchedPeers().size()];
     int index = 0;
     for (Peer peer : peers.getWatchedPeers()) {
@@ -174,7 +203,7 @@ public final class SilenceMonitor {
    */
   public void sendObservation() {
     long nowNanos = loop.getNanoTime();
-    List<SilentPeer> silentPeers = new ArrayList<>();
+    List<SilentPeer> silentPeers = listSilentPeers(nowNanos);
     List<Member> usablePeers = new ArrayList<>();
     List<PeerDelay> delays = new ArrayList<>();
     for (Peer peer : peers.getWatchedPeers()) {
@@ -186,13 +215,8 @@ public final class SilenceMonitor {
               latency.getOverduePermille(),
               latency.getCause(),
               peers.isUnreachable(peer)));
-      if (isSilent(peer, nowNanos)) {
+      if (containsServer(silentPeers, peer.getMember())) {
         peer.silence.recordReport(nowNanos);
-        silentPeers.add(
-            new SilentPeer(
-                peer.getMember(),
-                peer.silence.getSilenceNanos(),
-                getThresholdNanos(peer, nowNanos)));
       } else if (available
           && peer.isConnected()
           && peer.mayRestoreCopy(nowNanos)
@@ -200,7 +224,20 @@ public final class SilenceMonitor {
         usablePeers.add(peer.getMember());
       }
     }
+    if (!hasReportedSilence) {
+      firstReportNanos = nowNanos;
+    }
     hasReportedSilence = !silentPeers.isEmpty();
+    lastObservationNanos = nowNanos;
     controllers.send(new PeerObservation(self, silentPeers, usablePeers, delays));
+  }
+
+  private static boolean containsServer(List<SilentPeer> silentPeers, Member server) {
+    for (SilentPeer silent : silentPeers) {
+      if (silent.server().equals(server)) {
+        return true;
+      }
+    }
+    return false;
   }
 }
