@@ -19,6 +19,7 @@ One entry for each design decision, with the options, their measurements and the
 - [The writer fence](writer-fence.md)
 - [Forks](forks.md)
 - [Grants, revocation, quotas and deleting a prefix](tenants.md)
+- [A paused server accepted a revoked token](revocation-at-a-paused-server.md)
 - [Recovery points and damage repair](recovery-points.md)
 - [The whole recovery history](recovery-archive.md)
 - [Records that a salvage can neither prove nor refute](unconfirmed-records.md)

@@ -20,6 +20,14 @@ public interface Node {
     return TenantRules.EMPTY;
   }
 
+  /**
+   * Returns whether a server that has loaded its rules was paused or cut off for so long that they
+   * may be outdated. Call it before {@link #findTenantRules}, on any thread.
+   */
+  default boolean mayLackRevocations() {
+    return false;
+  }
+
   /** Starts one kind of node. */
   @FunctionalInterface
   interface Factory {

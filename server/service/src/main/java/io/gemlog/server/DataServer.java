@@ -119,6 +119,7 @@ public final class DataServer implements Node {
     if (tenantRules != null) {
       tenantRules = views.getView().getTenantRules();
     }
+    controllers.getLease().applyPendingAnswer();
   }
 
   @Override
@@ -126,7 +127,13 @@ public final class DataServer implements Node {
     return tenantRules;
   }
 
+  @Override
+  public boolean mayLackRevocations() {
+    return tenantRules != null && !controllers.getLease().isValid();
+  }
+
   private void startReplication(Member self) {
+    controllers.getLease().startLease();
     tenantRules = views.getView().getTenantRules();
     viewStore.startWriting(self);
     replicator =

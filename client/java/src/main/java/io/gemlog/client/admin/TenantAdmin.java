@@ -20,6 +20,7 @@ import io.gemlog.protocol.tenant.TenantCommand.SetQuota;
 import io.gemlog.protocol.tenant.TenantRule;
 import io.gemlog.protocol.tenant.TenantRule.PrefixDeletion;
 import io.gemlog.protocol.tenant.TenantRule.PrefixQuota;
+import io.gemlog.protocol.tenant.TenantRule.Revocation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -70,7 +71,7 @@ public final class TenantAdmin {
         operation,
         new Revoke(subject, operation.getLoop().getClockMillis()),
         reply -> {
-          long endNanos = operation.getLoop().getNanoTime() + REVOKED_INTERVAL_NANOS;
+          long startNanos = operation.getLoop().getNanoTime();
           ViewConfirmation.start(
               operation,
               view,
@@ -79,10 +80,18 @@ public final class TenantAdmin {
                   operation
                       .getLoop()
                       .schedule(
-                          Math.max(0, endNanos - operation.getLoop().getNanoTime()),
+                          Math.max(
+                              0,
+                              startNanos
+                                  + getRevocationWaitNanos(serverIds)
+                                  - operation.getLoop().getNanoTime()),
                           () ->
                               operation.future.complete(new RuleChange(reply.text(), serverIds))));
         });
+  }
+
+  private static long getRevocationWaitNanos(List<Integer> unconfirmedServerIds) {
+    return unconfirmedServerIds.isEmpty() ? REVOKED_INTERVAL_NANOS : Revocation.MAX_DELAY_NANOS;
   }
 
   /** Removes the revocations from before {@code time}, which revives their unexpired tokens. */

@@ -3,6 +3,7 @@ package io.gemlog.protocol.tenant;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
+import java.util.concurrent.TimeUnit;
 
 /** One row of the {@link TenantRules}. They have at most one of each type for a key. */
 public sealed interface TenantRule {
@@ -26,6 +27,9 @@ public sealed interface TenantRule {
    * Invalidates the tokens of {@code subject} that were issued before a Unix time, or have none.
    */
   record Revocation(String subject, long issuedBeforeMillis) implements TenantRule {
+    /** After this time, a server that has missed a revocation accepts no request with a token. */
+    public static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final int TAG = 1;
 
     @Override

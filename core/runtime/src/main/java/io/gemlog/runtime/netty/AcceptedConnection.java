@@ -1,8 +1,11 @@
 package io.gemlog.runtime.netty;
 
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.message.ClientMessage;
+import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PresenceMessage;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
@@ -125,10 +128,23 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
 
   /**
    * Returns whether the token was tested against the revocations, or disconnects. Until a server
-   * has loaded those, a client may only ask it for the controllers, as before a bootstrap.
+   * has loaded those, a client may only ask it for the controllers, as before a bootstrap. While
+   * they may be outdated, it also answers operators.
    */
-  private boolean confirmToken() {
-    if (authorization == null || !authorization.verifier().isLoading()) {
+  private boolean confirmToken(Message request) {
+    NodeCredentials credentials = owner.credentials;
+    if (authorization == null || credentials == null) {
+      return true;
+    }
+    boolean accessesLogs =
+        (request instanceof ClientMessage && !(request instanceof FetchStatistics))
+            || request instanceof PresenceMessage;
+    if (accessesLogs && credentials.mayLackRevocations()) {
+      disconnect(RefusalCode.INTERRUPTED, NodeCredentials.UNCONFIRMED_MESSAGE);
+      return false;
+    }
+    if (!authorization.verifier().isLoading()
+        && credentials.getTokenVerifier().equals(authorization.verifier())) {
       return true;
     }
     checkToken();
@@ -156,7 +172,7 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
         authorization == null
             ? node
             : new RequestAuthorizer(authorization.token(), this::confirmToken, connection, node));
-    if (relay != null && confirmToken()) {
+    if (relay != null && confirmToken(relay)) {
       node.onMessage(relay);
     }
     if (connection.isOpen()) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -27,6 +28,10 @@ import org.slf4j.LoggerFactory;
  * callers fetch a context for each connection and the keys for each token. Any thread may call it.
  */
 public final class NodeCredentials implements AutoCloseable {
+  /** Says why a token is not accepted while {@link #mayLackRevocations}. */
+  public static final String UNCONFIRMED_MESSAGE =
+      "the server may lack a revocation, since no other node has confirmed its view recently";
+
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(14);
 
   private record Contexts(
@@ -44,6 +49,7 @@ public final class NodeCredentials implements AutoCloseable {
   private volatile LongSupplier clock = System::currentTimeMillis;
   private volatile boolean clockConfirmed = true;
   private volatile Supplier<@Nullable TenantRules> rules = () -> TenantRules.EMPTY;
+  private volatile BooleanSupplier rulesUnconfirmed = () -> false;
 
   private NodeCredentials(Settings settings) throws IOException {
     String id = settings.get(NodeSettings.CLUSTER_ID);
@@ -175,9 +181,18 @@ public final class NodeCredentials implements AutoCloseable {
     return tokenKeys.get();
   }
 
-  /** Sets what returns the revocations, or null until they are loaded. Any thread calls it. */
-  public void setRuleSource(Supplier<@Nullable TenantRules> source) {
+  /**
+   * Sets what returns the revocations, or null until they are loaded, and what returns {@link
+   * #mayLackRevocations}. Any thread calls both.
+   */
+  public void setRuleSource(Supplier<@Nullable TenantRules> source, BooleanSupplier unconfirmed) {
     rules = source;
+    rulesUnconfirmed = unconfirmed;
+  }
+
+  /** Returns whether tokens must wait. Call it before {@link #getTokenVerifier}. */
+  public boolean mayLackRevocations() {
+    return rulesUnconfirmed.getAsBoolean();
   }
 
   public TokenVerifier getTokenVerifier() {

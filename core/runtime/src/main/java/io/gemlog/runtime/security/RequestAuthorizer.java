@@ -41,7 +41,7 @@ import io.gemlog.runtime.ConnectionHandler;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestAuthorizer implements ConnectionHandler {
   private final AccessToken token;
-  private final BooleanSupplier tokenConfirmation;
+  private final Predicate<Message> tokenConfirmation;
   private final Connection connection;
   private final ConnectionHandler node;
 
@@ -60,7 +60,7 @@ public final class RequestAuthorizer implements ConnectionHandler {
    */
   public RequestAuthorizer(
       AccessToken token,
-      BooleanSupplier tokenConfirmation,
+      Predicate<Message> tokenConfirmation,
       Connection connection,
       ConnectionHandler node) {
     this.token = token;
@@ -88,7 +88,7 @@ public final class RequestAuthorizer implements ConnectionHandler {
 
   @Override
   public void onMessage(Message message) {
-    if (!(message instanceof SessionMessage) && !tokenConfirmation.getAsBoolean()) {
+    if (!(message instanceof SessionMessage) && !tokenConfirmation.test(message)) {
       return;
     }
     Message denial = findDenial(message);

@@ -4,13 +4,21 @@ import static io.gemlog.runtime.netty.RuntimeFixture.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.ClientMessage.Unsubscribe;
+import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Role;
+import io.gemlog.protocol.tenant.TenantRules;
+import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.security.AccessToken;
+import io.gemlog.runtime.security.ClientTls;
 import io.gemlog.runtime.security.NodeCredentials;
+import io.gemlog.runtime.security.Operation;
 import io.gemlog.runtime.security.SecuritySettings;
 import io.gemlog.runtime.security.TokenKeys;
 import io.netty.pkitesting.CertificateBuilder;
@@ -139,6 +147,37 @@ final class NodeTrustTest {
         .isInstanceOfSatisfying(
             Refusal.class,
             refusal -> assertThat(refusal.message()).contains("max-client-connections=1"));
+  }
+
+  @Test
+  void nodeThatMayLackARevocationServesOnlyStatistics() throws Exception {
+    acceptor.credentials.setRuleSource(() -> TenantRules.EMPTY, () -> true);
+    String token =
+        acceptor
+            .credentials
+            .getTokenKeys()
+            .signToken(new AccessToken("ada", List.of(Operation.ADMIN), List.of(), expiry));
+    ClientTls tls = ClientTls.readFrom(connector.caFile);
+    RecordingHandler outbound = new RecordingHandler();
+
+    connector.fixture.runOnLoop(
+        () -> {
+          Connection connection = connector.fixture.runtime.connect(address, tls, outbound);
+          connection.send(
+              new Hello(SessionMessage.PROTOCOL_VERSION, CLUSTER_ID, Role.CLIENT, 1, 0, 0, token));
+          connection.send(new FetchStatistics(1));
+          connection.send(new Unsubscribe(2));
+        });
+
+    assertThat(takeNext(outbound.messages))
+        .isEqualTo(
+            new Refusal(
+                Refusal.CONNECTION_ID,
+                RefusalCode.INTERRUPTED,
+                0,
+                NodeCredentials.UNCONFIRMED_MESSAGE));
+    assertThat(takeNext(inbound.messages)).isInstanceOf(Hello.class);
+    assertThat(inbound.messages).containsExactly(new FetchStatistics(1));
   }
 
   private RecordingHandler openAdmittedConnection(Role role) throws Exception {

@@ -62,9 +62,6 @@ public final class StreamApi {
   /** The protocol's subscription and webhook endpoints have names under this prefix. */
   private static final String RESERVED_PREFIX = "__ds/";
 
-  /** By default this gives 50 s, just below the 60 s after which common proxies give up. */
-  private static final int PRODUCER_TIMEOUT_FACTOR = 5;
-
   private final GemlogClient client;
 
   /** Has a longer timeout, because the stock producer never repeats a failed append. */
@@ -106,7 +103,8 @@ public final class StreamApi {
     this.memory = memory;
     this.operationTimeoutNanos = settings.get(HttpSettings.OPERATION_TIMEOUT);
     this.producerClient =
-        client.withTimeout(Duration.ofNanos(PRODUCER_TIMEOUT_FACTOR * operationTimeoutNanos));
+        client.withTimeout(
+            Duration.ofNanos(Exchange.PRODUCER_TIMEOUT_FACTOR * operationTimeoutNanos));
     this.loop = loop;
     this.serverId = settings.get(NodeSettings.ID);
     this.discovery = new ClusterDiscovery(client, loop);
@@ -151,7 +149,10 @@ public final class StreamApi {
     }
     exchange.getAuthorization().checkLog(getRequiredOperation(exchange, name), name);
     checkParameters(exchange, name);
-    discovery.runOnceKnown(exchange, getTimeoutNanos(exchange), () -> resolveLog(exchange, name));
+    discovery.runOnceKnown(
+        exchange,
+        exchange.scaleTimeoutNanos(operationTimeoutNanos),
+        () -> resolveLog(exchange, name));
   }
 
   private void resolveLog(Exchange exchange, String name) {
@@ -251,10 +252,6 @@ public final class StreamApi {
     } else {
       request.start();
     }
-  }
-
-  private long getTimeoutNanos(Exchange exchange) {
-    return (hasProducer(exchange) ? PRODUCER_TIMEOUT_FACTOR : 1) * operationTimeoutNanos;
   }
 
   private GemlogClient selectClient(Exchange append) {

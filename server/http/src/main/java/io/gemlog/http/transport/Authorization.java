@@ -81,6 +81,11 @@ public final class Authorization {
     return presented != null && presented.isRevoked();
   }
 
+  /** Returns whether the server may have missed a revocation. Call it before {@link #isRevoked}. */
+  public boolean isUnconfirmed() {
+    return presented != null && presented.mayLackRevocations();
+  }
+
   /** Returns what {@link #isRevoked} depends on, or null on a server without credentials. */
   public @Nullable TokenVerifier findCurrentVerifier() {
     return presented == null ? null : presented.getCurrentVerifier();

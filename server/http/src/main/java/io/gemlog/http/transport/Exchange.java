@@ -43,6 +43,9 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
       AsciiString.cached("cross-origin-resource-policy");
   private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
 
+  /** By default this gives 50 s, just below the 60 s after which common proxies give up. */
+  public static final int PRODUCER_TIMEOUT_FACTOR = 5;
+
   private static final AsciiString PRODUCER_SEQUENCE = AsciiString.cached("producer-seq");
   private static final List<AsciiString> PROXY_HEADERS =
       Stream.of("forwarded", "via", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto")
@@ -225,6 +228,12 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
       authorization = null;
       getAuthorization();
     }
+  }
+
+  /** Returns how long this request may wait for the cluster. */
+  public long scaleTimeoutNanos(long operationTimeoutNanos) {
+    return (findHeader(PRODUCER_SEQUENCE) == null ? 1 : PRODUCER_TIMEOUT_FACTOR)
+        * operationTimeoutNanos;
   }
 
   public byte[] getBody() {

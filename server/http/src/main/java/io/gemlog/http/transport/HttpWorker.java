@@ -68,6 +68,7 @@ final class HttpWorker {
   final long idleTimeoutNanos;
   private final NettyRuntime runtime;
   private final ReadScheduler readScheduler;
+  private final HeldRequests heldRequests;
   private final HostPolicy hosts;
   private final @Nullable NodeCredentials credentials;
   private final Map<String, Route> routes;
@@ -100,6 +101,7 @@ final class HttpWorker {
     this.credentials = runtime.getCredentials();
     this.runtime = runtime;
     this.readScheduler = new ReadScheduler(runtime);
+    this.heldRequests = new HeldRequests(runtime, credentials, settings, this::dispatchRequest);
     this.drain = drain;
     this.hosts =
         new HostPolicy(
@@ -327,6 +329,10 @@ final class HttpWorker {
   }
 
   void routeRequest(Exchange exchange) {
+    heldRequests.routeOrHold(exchange);
+  }
+
+  private void dispatchRequest(Exchange exchange) {
     exchange.checkRevocation();
     if (credentials == null) {
       hosts.checkAuthority(exchange.findAuthority());

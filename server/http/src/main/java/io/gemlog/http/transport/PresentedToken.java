@@ -37,6 +37,10 @@ final class PresentedToken {
         claims.getExpiry().toEpochMilli() - credentials.getClockMillis());
   }
 
+  boolean mayLackRevocations() {
+    return credentials.mayLackRevocations();
+  }
+
   TokenVerifier getCurrentVerifier() {
     return credentials.getTokenVerifier();
   }

@@ -72,6 +72,7 @@ public final class ControllerLink {
   private final ViewTracker views;
   private final Handshake handshake;
   private final ClusterClock clock;
+  private final ViewLease lease;
   private final Arbiter arbiter;
   private final ClusterFile clusterFile;
   private final RecoveryArchiveClient recoveryArchive;
@@ -119,6 +120,7 @@ public final class ControllerLink {
     this.node = node;
     this.views = views;
     this.clock = new ClusterClock(node.loop());
+    this.lease = new ViewLease(node.loop()::getNanoTime, views.getView());
     this.handshake = Handshake.of(node);
     this.arbiter = new Arbiter(node);
     this.clusterFile = new ClusterFile(node);
@@ -139,12 +141,19 @@ public final class ControllerLink {
     return clock;
   }
 
+  public ViewLease getLease() {
+    return lease;
+  }
+
   public RecoveryArchiveClient getRecoveryArchive() {
     return recoveryArchive;
   }
 
   private void requestClockReadings() {
-    channels.values().forEach(channel -> channel.connection.send(new Ping()));
+    for (Channel channel : channels.values()) {
+      channel.pings.recordPing();
+      channel.connection.send(new Ping());
+    }
   }
 
   /** Adds a listener that resends its commands, since the previous leader may have lost them. */
@@ -360,6 +369,7 @@ public final class ControllerLink {
     private final Address address;
     private final Connection connection;
     private final @Nullable Address relay;
+    private final ViewLease.PingQueue pings = lease.createPingQueue();
 
     /** As of the handshake, since a pending connection may complete with a later process. */
     private long initialContactCount;
@@ -416,7 +426,10 @@ public final class ControllerLink {
         }
         case Ping _ ->
             connection.send(new Pong(views.getView().getIndex(), node.loop().getClockMillis()));
-        case Pong pong -> clock.addReading(address, pong.clockMillis());
+        case Pong pong -> {
+          clock.addReading(address, pong.clockMillis());
+          pings.recordPong(pong.viewIndex(), /* isEvidence= */ equals(leader));
+        }
         case Leadership leadership -> onLeadership(this, leadership.term());
         case ViewUpdate(ClusterDelta delta)
             when delta.afterIndex() > 0

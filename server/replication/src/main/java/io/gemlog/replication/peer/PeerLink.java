@@ -21,6 +21,7 @@ import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ShardSnapshot;
+import io.gemlog.replication.control.ViewLease;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -44,6 +45,7 @@ final class PeerLink implements ConnectionHandler {
   private final ViewTracker views;
   private final ClusterView view;
   private final Connection connection;
+  private final ViewLease.PingQueue pings;
   private final Deque<Message> heldMessages = new ArrayDeque<>();
 
   /** The peer that was dialed or, once {@link #established}, the one that dialed. */
@@ -62,6 +64,7 @@ final class PeerLink implements ConnectionHandler {
     this.peers = peers;
     this.views = views;
     this.view = views.getView();
+    this.pings = peers.createPingQueue();
     this.peer = dialedPeer;
     this.connection = connector.apply(this);
     Hello hello = peers.createHello();
@@ -116,6 +119,7 @@ final class PeerLink implements ConnectionHandler {
   }
 
   void requestClockReading() {
+    pings.recordPing();
     connection.send(new Ping());
   }
 
@@ -209,8 +213,10 @@ final class PeerLink implements ConnectionHandler {
         views.applyDelta(update.delta());
       }
       case Ping _ -> connection.send(new Pong(view.getIndex(), peers.getLocalClockMillis()));
-      case Pong pong when established ->
-          peers.addClockReading(requireNonNull(peer), pong.clockMillis());
+      case Pong pong when established -> {
+        peers.addClockReading(requireNonNull(peer), pong.clockMillis());
+        pings.recordPong(pong.viewIndex(), peers.mayConfirmView(peer));
+      }
       case Goodbye goodbye -> onClose(established, goodbye.reason());
       default -> onClose(false, "unexpected message " + message);
     }

@@ -13,6 +13,7 @@ import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.Handshake;
+import io.gemlog.replication.control.ViewLease;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -534,6 +535,19 @@ public final class Peers {
     if (!Partitions.isSameServer(peer.getMember().serverId(), self.serverId())) {
       controllers.getClock().addReading(peer.getAddress(), clockMillis);
     }
+  }
+
+  ViewLease.PingQueue createPingQueue() {
+    return controllers.getLease().createPingQueue();
+  }
+
+  /**
+   * Peers keep the lease while the controllers are down. One may have been paused together with
+   * this server, so none restores an expired lease while the leader can.
+   */
+  boolean mayConfirmView(Peer peer) {
+    return !Partitions.isSameServer(peer.getMember().serverId(), self.serverId())
+        && (controllers.getLease().isValid() || !controllers.hasLeader());
   }
 
   long getLocalClockMillis() {

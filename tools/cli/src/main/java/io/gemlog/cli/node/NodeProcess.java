@@ -226,7 +226,7 @@ final class NodeProcess {
   private static Node shareClock(
       Node node, NettyRuntime runtime, @Nullable NodeCredentials credentials) {
     if (credentials != null) {
-      credentials.setRuleSource(node::findTenantRules);
+      credentials.setRuleSource(node::findTenantRules, node::mayLackRevocations);
     }
     if (node instanceof DataServer server && credentials != null) {
       credentials.setClockConfirmed(false);

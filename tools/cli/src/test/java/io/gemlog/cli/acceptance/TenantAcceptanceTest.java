@@ -1,5 +1,7 @@
 package io.gemlog.cli.acceptance;
 
+import io.gemlog.protocol.tenant.TenantRule.Revocation;
+import java.util.ArrayList;
 import static io.gemlog.cli.HttpApi.assertError;
 import static io.gemlog.runtime.security.Operation.ADMIN;
 import static io.gemlog.runtime.security.Operation.APPEND;
@@ -131,6 +133,54 @@ final class TenantAcceptanceTest {
 
     cluster.start();
     assertError(send("GET", path + "log", "", token), 401, "is revoked");
+  }
+
+  @Test
+  void pausedServerServesNoWaitingRequestOfARevokedToken() throws Exception {
+    String token = issueToken(subject, READ, APPEND);
+    String otherToken = issueToken("other", READ);
+    send("PUT", path + "log", "a", token);
+    LocalNode server = cluster.getServer(1);
+    HttpApi multiplexed = HttpApi.connectSecurely(cluster, HttpClient.Version.HTTP_2);
+    String[] header = {"Authorization", "Bearer " + token};
+    assertThat(multiplexed.send("GET", path + "log", "", header).body()).isEqualTo("a");
+    List<CompletableFuture<HttpResponse<String>>> revoked = new ArrayList<>();
+    CompletableFuture<HttpResponse<String>> other;
+
+    server.pause();
+    try {
+      assertThat(CLUSTER.runCommand("admin", "revoke", "--subject", subject).assertSuccess())
+          .contains("not confirmed by server-1");
+      for (int index = 0; index < 10; index++) {
+        revoked.add(multiplexed.sendAsync("GET", path + "log", "", header));
+        revoked.add(multiplexed.sendAsync("PUT", path + "late-" + index, "", header));
+      }
+      other = api.sendAsync("GET", path + "log", "", "Authorization", "Bearer " + otherToken);
+      Thread.sleep(200); // Lets the requests reach the sockets.
+    } finally {
+      server.resume();
+    }
+
+    revoked.forEach(response -> assertError(response.join(), 401, "is revoked"));
+    assertThat(other.join().body()).isEqualTo("a");
+    assertThat(CLUSTER.runCommand("list", prefix).assertSuccess()).isEqualTo(prefix + "log\n");
+    multiplexed.client().shutdownNow();
+  }
+
+  @Test
+  void tokensWorkWithoutControllers() throws Exception {
+    String token = issueToken(subject, READ, APPEND);
+    send("PUT", path + "log", "a", token);
+    cluster.start();
+    cluster.getNode(NodeId.parse("controller-1")).kill();
+    try (GemlogClient client = connectClient(token)) {
+      TimeUnit.NANOSECONDS.sleep(Revocation.MAX_DELAY_NANOS);
+
+      assertThat(send("GET", path + "log", "", token).body()).isEqualTo("a");
+      assertThat(client.append(prefix + "log", DATA).join().lastEntryNumber()).isEqualTo(2);
+    } finally {
+      cluster.start();
+    }
   }
 
   @Test

@@ -110,6 +110,10 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
   /** An exception ends the subscription through {@link #onError}. */
   @Override
   public void onNext(FeedPage page) {
+    if (exchange.getAuthorization().isUnconfirmed() || exchange.getAuthorization().isRevoked()) {
+      endResponse();
+      return;
+    }
     Content event = Content.ofBytes(encodeEvent(page));
     exchange.checkCapacity(event); // A refusal of the first page still has a status.
     if (!started) {

@@ -3,6 +3,7 @@ package io.gemlog.http.stream.read;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.stream.ReaderLimit;
 import io.gemlog.http.stream.format.ContentType;
+import io.gemlog.http.transport.Authorization;
 import io.gemlog.http.transport.PageMemory;
 import io.gemlog.http.transport.SlicedSet;
 import io.gemlog.protocol.WriteCondition;
@@ -64,10 +65,20 @@ public final class LiveReaders {
   private void checkReaders() {
     long nowNanos = loop.getNanoTime();
     tails.copyNextSlice().forEach(tail -> tail.probeIfSilent(nowNanos));
-    TokenVerifier verifier =
-        openReaders.isEmpty()
-            ? null
-            : openReaders.getFirst().exchange.getAuthorization().findCurrentVerifier();
+    checkTokens();
+  }
+
+  /** Ends the readers whose token is revoked, or all of them if the server cannot tell. */
+  void checkTokens() {
+    if (openReaders.isEmpty()) {
+      return;
+    }
+    Authorization authorization = openReaders.getFirst().exchange.getAuthorization();
+    if (authorization.isUnconfirmed()) {
+      List.copyOf(openReaders).forEach(LiveReader::endEarly);
+      return;
+    }
+    TokenVerifier verifier = authorization.findCurrentVerifier();
     if (verifier != null && !verifier.equals(lastVerifier)) {
       lastVerifier = verifier;
       endRevokedReaders();

@@ -243,7 +243,9 @@ final class LogTail extends FairTask implements TailSubscriber {
     unpublishedBytes = 0;
     owner.memory.releaseReservation(reservedBytes);
     reservedBytes = 0;
-    sendToNextRecipient(page); // Its response takes over the memory.
+    Page started = page;
+    owner.checkTokens();
+    sendToNextRecipient(started); // Its response takes over the memory.
   }
 
   private void sendToNextRecipient(Page current) {
