@@ -1,7 +1,5 @@
 package io.gemlog.cli.acceptance;
 
-import io.gemlog.protocol.tenant.TenantRule.Revocation;
-import java.util.ArrayList;
 import static io.gemlog.cli.HttpApi.assertError;
 import static io.gemlog.runtime.security.Operation.ADMIN;
 import static io.gemlog.runtime.security.Operation.APPEND;
@@ -19,6 +17,7 @@ import io.gemlog.client.admin.AdminClient;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
+import io.gemlog.protocol.tenant.TenantRule.Revocation;
 import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.ClientTls;
 import io.gemlog.runtime.security.Operation;
@@ -28,6 +27,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
