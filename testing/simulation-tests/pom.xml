@@ -48,7 +48,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${tests.jvmOptions} -Xmx3g</argLine>
+          <!-- The parallel seeds of ClusterSimulationTest need 3 GiB on 32 cores. With this ratio,
+               the other JVMs collect more often instead of growing that far. -->
+          <argLine>${tests.jvmOptions} -Xmx8g -XX:GCTimeRatio=6</argLine>
           <skipTests>${simulation.skipTests}</skipTests>
         </configuration>
       </plugin>
