@@ -179,6 +179,8 @@ final class SimulatedConnection implements Connection {
 
   private void markClosed() {
     closed = true;
+    // A blocked delivery reaches this object, and must not keep an ended node's memory.
+    handler = null;
     // A read that was queued on a killed process never runs.
     deliveryPending = false;
     network.getOpenConnections().remove(this);
@@ -246,11 +248,11 @@ final class SimulatedConnection implements Connection {
   }
 
   private void readFrames() {
-    ConnectionHandler receiver = requireNonNull(handler);
     while (!closed
         && readEnabled
         && !inboundFrames.isEmpty()
         && inboundFrames.getFirst().arrivalNanos <= simulation.getNowNanos()) {
+      ConnectionHandler receiver = requireNonNull(handler);
       Frame frame = inboundFrames.remove();
       inboundBytes -= frame.bytes.length;
       readBytes += frame.bytes.length;
