@@ -17,6 +17,8 @@
   <properties>
     <!-- A simulation has one thread, and leaves some time to its JVM's compilers. -->
     <tests.forkCount>0.75C</tests.forkCount>
+    <!-- Starts ClusterSimulationTest, the longest class, first. -->
+    <surefire.runOrder>alphabetical</surefire.runOrder>
     <simulation.skipTests>${skipTests}</simulation.skipTests>
   </properties>
 

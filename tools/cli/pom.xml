@@ -18,6 +18,8 @@
     <!-- The clusters of one JVM keep about two cores busy. -->
     <acceptance.forkCount>0.375C</acceptance.forkCount>
     <tests.forkCount>${acceptance.forkCount}</tests.forkCount>
+    <!-- Starts the long classes of the packages sweep and log early. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
   </properties>
 
   <dependencies>

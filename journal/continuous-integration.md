@@ -1,0 +1,29 @@
+# Intermittent failures and the duration of CI
+
+## Problem
+
+Two tests failed in CI by chance, and `.ci/run` took 15 minutes.
+
+## Method
+
+The tests of real processes ran in loops, five to seven at once on eight cores, which made them two to five times slower. The newest tests ran most often. All of them were also read for assumptions about time.
+
+| Test | Cause | Change |
+|---|---|---|
+| The first page of the change feed | A poll with changes returns after 500 ms, with `upToDate` false. A cold server took 618 ms. Short pauses of one server reproduced it in 1 of 12 polls, with the right numbers. | The test follows the cursor, as the manual asks |
+| The timeline of a takeover | The report had no takeover. Stalls suspend healthy servers, the chosen one too, which then leads no shard. | Thresholds of seconds for this test |
+| `bench tabs` over TLS | No delivery completed in 6 s | A run without a sample is repeated for longer; each must be free of violations |
+| `gemlog demo` | The editors' backlog grew, and the client shed load. A user with a slow machine would have seen "verification failed". | An editor has at most 16 incomplete edits, instead of 256 |
+| Tests that select members (by reading) | The stall-tolerant options predated suspensions | They include `min-suspension-timeout`, and four more classes use them |
+| The expected failure for a slow uplink | At 40 kB/s, four seeds raised the p99 by 10% to 32%, against a limit of 25% | 30 kB/s raises it by 56% to 70%. At 20 kB/s the outcome depends on the seed again, and 10 kB/s passes. |
+
+ESLint's pattern named a directory that no longer existed, so it had checked nothing.
+
+## The order of the steps
+
+The simulator's 2,000 seeds took all cores while the tests of real processes ran. The simulations now have a Maven process of their own at `nice 19`, as do lint and the model. Only the build precedes the other steps.
+
+## What failed
+
+- **The parallel collector for the simulations.** Each JVM grew towards a quarter of the machine's memory, and several exhausted it.
+- **A heap of 3 GiB.** The parallel seeds spent a fifth of their time in collections, and `CrashLoopScenarioTest` ran out of memory: closed connections to a machine without power kept every ended server reachable. Without that leak it needs 0.5 GB instead of 4.5.
