@@ -246,6 +246,10 @@ paths:
       summary: Issue a writer epoch, without which every later write to the name gets 412
       parameters:
         - $ref: "#/components/parameters/name"
+        - name: claim
+          in: query
+          description: The epoch to issue, which makes a repetition harmless. Start with 0. Unless it raises the epoch, the request gets 412 version-changed, with the next claim in Gemlog-Next-Writer-Epoch.
+          schema: { $ref: "#/components/schemas/Number" }
       responses:
         "204":
           description: The fence is durable.
@@ -254,12 +258,28 @@ paths:
               description: Higher than every earlier one of this name.
               schema: { $ref: "#/components/schemas/Number" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/revision/{name}:
+    get:
+      operationId: getRevision
+      summary: Read the revision of a log's snapshots and retention, with append or manage
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "204":
+          description: It rises with each discarded snapshot, and each change of the retention that names it.
+          headers:
+            Gemlog-Created-After: { $ref: "#/components/headers/Gemlog-Created-After" }
+            Gemlog-Revision:
+              description: 0 for a new or absent log.
+              schema: { $ref: "#/components/schemas/Number" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/retention/{name}:
     put:
       operationId: setRetention
       summary: Change the given limits of an existing log
       parameters:
         - $ref: "#/components/parameters/writerEpoch"
+        - $ref: "#/components/parameters/revision"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/createdAfter"
@@ -285,6 +305,7 @@ paths:
       operationId: putSnapshot
       summary: Store a version, or replace the unnamed snapshot at a lower offset
       parameters:
+        - $ref: "#/components/parameters/revision"
         - $ref: "#/components/parameters/writerEpoch"
         - name: confirm
           in: query
@@ -323,6 +344,7 @@ paths:
       operationId: discardSnapshot
       summary: Remove a snapshot. Give name or at, so that a repetition removes no other
       parameters:
+        - $ref: "#/components/parameters/revision"
         - $ref: "#/components/parameters/writerEpoch"
       responses:
         "204": { description: The snapshot is removed. }
@@ -429,10 +451,21 @@ paths:
   /v1/quota:
     parameters:
       - $ref: "#/components/parameters/tenantPrefix"
+    get:
+      operationId: getQuotaVersion
+      summary: Read the version for a conditional change
+      responses:
+        "200":
+          description: The field version.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
     put:
       operationId: setQuota
       summary: Replace all limits of a prefix
       parameters:
+        - $ref: "#/components/parameters/quotaVersion"
         - { name: maxLogs, in: query, schema: { type: integer, minimum: 0 } }
         - { name: maxBytes, in: query, schema: { type: integer, minimum: 0 } }
         - name: bytesPerSecond
@@ -444,6 +477,8 @@ paths:
     delete:
       operationId: removeQuota
       summary: Remove all limits of a prefix
+      parameters:
+        - $ref: "#/components/parameters/quotaVersion"
       responses:
         "200": { $ref: "#/components/responses/RuleChange" }
         default: { $ref: "#/components/responses/Error" }
@@ -550,6 +585,16 @@ components:
       in: header
       description: Restricts the request to the log that reported this value, or 0. After its deletion, the request gets 410.
       schema: { $ref: "#/components/schemas/Number" }
+    revision:
+      name: Gemlog-Revision
+      in: header
+      description: That of GET /v1/revision. If the log has changed since, the request gets 412 version-changed, so a late repetition undoes nothing.
+      schema: { $ref: "#/components/schemas/Number" }
+    quotaVersion:
+      name: version
+      in: query
+      description: That of a GET. If a rule of the prefix may have changed since, the request gets 412 version-changed.
+      schema: { type: string }
     writerEpoch:
       name: Gemlog-Writer-Epoch
       in: header
@@ -657,7 +702,7 @@ components:
         | 408 | slow-sender |
         | 409 | closed, configuration-mismatch, content-type-mismatch, deleted (the source of a fork), name-reserved, name-used, sequence-gap, sequence-regression, snapshot-exists, snapshot-superseded |
         | 410 | trimmed, deleted, history-changed, other-cluster |
-        | 412 | precondition-failed, fenced |
+        | 412 | precondition-failed, fenced, version-changed |
         | 413, 414, 431 | too-large |
         | 423 | sealed, prefix-deleting |
         | 429 | too-many-readers, quota-exceeded, rate-limited |

@@ -159,6 +159,37 @@ test("a revocation ends the subscriptions of an exact grant, until a later token
   expect((await client.read("docs/7")).entries).toHaveLength(1);
 });
 
+// Expected to fail: see docs/known-issues.md.
+test.fails(
+  "a late revocation spares a token that was issued after the call",
+  async () => {
+    const adminToken = await cluster.createToken("backend", "admin");
+    const { client, proxy } = await openProxiedClient(url, {
+      getToken: () => adminToken,
+    });
+    proxy.injectFault("hold-request", (head) => head[":method"] === "POST");
+    await client.tenants.revokeSubject("bob");
+    const token = await cluster.createToken("bob", "read", "--log=docs/8");
+
+    await proxy.releaseRequests();
+
+    await openClient(url, { getToken: () => token }).read("docs/8");
+  },
+);
+
+test("putSnapshot and fence need no read permission", async () => {
+  const openClientWith = async (operations: string) => {
+    const token = await cluster.createToken("ada", operations, "--log=docs/9");
+    return openClient(url, { getToken: () => token });
+  };
+  const writer = await openClientWith("append");
+  await writer.append("docs/9", "a");
+  await writer.putSnapshot("docs/9", 1, "state", { name: "v" });
+  const manager = await openClientWith("manage");
+  await manager.discardSnapshot("docs/9", { name: "v", at: 1 });
+  expect(await manager.fence("docs/9")).toBeGreaterThan(0);
+});
+
 test("a quota rejects appends, a rate delays them, and a deletion frees the prefix", async () => {
   const tenants = await openAdmin();
   const token = await cluster.createToken(

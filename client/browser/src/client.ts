@@ -1,6 +1,10 @@
 import type { Append } from "./append-queue.js";
 import { AppendQueues } from "./append-queues.js";
 import { ChangeFollower, createChangesRequest } from "./changes.js";
+import {
+  sendConditionalWrite,
+  type ConditionalWrite,
+} from "./conditional-write.js";
 import type { Connection } from "./connection.js";
 import { Connector } from "./connector.js";
 import {
@@ -36,6 +40,7 @@ import { createReadRequest } from "./read-request.js";
 import { Operations } from "./operations.js";
 import { Attempts, Requester } from "./requester.js";
 import {
+  bindToRevision,
   createRetentionRequest,
   createSnapshotListRequest,
   createSnapshotRequest,
@@ -101,6 +106,8 @@ export class GemlogClient {
     sendRead: (request, options) => this.sendRead(request, options),
     sendWrite: (request, options, successCodes) =>
       this.sendWrite(request, options, successCodes),
+    sendConditionalWrite: (write, options) =>
+      this.sendConditionalWrite(write, options),
   });
 
   private readonly lifetime = new AbortController();
@@ -362,7 +369,10 @@ export class GemlogClient {
       "confirm",
     ]);
     const request = createSnapshotRequest("PUT", log, { ...options, at });
-    await this.sendWrite({ ...request, body: encodeSnapshot(data) }, options);
+    await this.sendConditionalWrite(
+      bindToRevision(log, { ...request, body: encodeSnapshot(data) }, options),
+      options,
+    );
   }
 
   /** Returns undefined if `log` is absent or has no such snapshot. */
@@ -401,10 +411,13 @@ export class GemlogClient {
         .filter((info) => info.name === name)
         .at(-1);
     if (position !== undefined) {
-      await this.sendWrite(
-        createSnapshotRequest("DELETE", log, { ...options, at: position }),
+      const request = createSnapshotRequest("DELETE", log, {
+        ...options,
+        at: position,
+      });
+      await this.sendConditionalWrite(
+        { ...bindToRevision(log, request, options), successCode: "not-found" },
         options,
-        ["not-found"],
       );
     }
   }
@@ -418,8 +431,9 @@ export class GemlogClient {
     checkOptions("setRetention", retention, ["entries", "seconds"]);
     checkOptions("setRetention", options, REQUEST_OPTIONS);
     const { createdAfter } = await this.read(log, { ...options, from: "end" });
-    await this.sendWrite(
-      createRetentionRequest(log, retention, createdAfter),
+    const request = createRetentionRequest(log, retention, createdAfter);
+    await this.sendConditionalWrite(
+      bindToRevision(log, request, options),
       options,
     );
   }
@@ -430,11 +444,18 @@ export class GemlogClient {
     options?: Pick<RequestOptions, "signal">,
   ): Promise<number> {
     checkOptions("fence", options, ["signal"]);
-    const response = await this.sendWrite(
-      { method: "POST", target: `/v1/fence/${encodeName("log", log)}` },
+    const path = `/v1/fence/${encodeName("log", log)}`;
+    const response = await this.sendConditionalWrite(
+      {
+        // The claims rise, so that of a delayed attempt is not above the result.
+        createRequest: (refusal) => ({
+          method: "POST",
+          target: `${path}?claim=${refusal?.headers["gemlog-next-writer-epoch"] ?? 0}`,
+        }),
+      },
       options,
     );
-    return Number(response?.headers["gemlog-writer-epoch"]);
+    return Number(response.headers["gemlog-writer-epoch"]);
   }
 
   /** Restricts a request to the log that has the name now. Before its first entry, only its end tells it from a successor. */
@@ -468,6 +489,17 @@ export class GemlogClient {
         }
       }
     }
+  }
+
+  private sendConditionalWrite(
+    write: ConditionalWrite,
+    options?: RequestOptions,
+  ): Promise<HttpResponse> {
+    return this.requests.runOperation(
+      (signal) => sendConditionalWrite(this.requester, write, signal),
+      options?.signal,
+      write.sizeBytes,
+    );
   }
 
   /** Sends a request that is safe to repeat. It returns undefined for one of `successCodes`. */

@@ -3,6 +3,7 @@ import {
   formatIdentity,
   formatWriterEpoch,
   isSuccess,
+  parseCreatedAfter,
   parseError,
   type HttpRequest,
   type HttpResponse,
@@ -50,6 +51,8 @@ export class Producer {
   private sequence = 0;
   /** Whether a write of this epoch has declared the log snapshotted. */
   private declaredSnapshotted = false;
+  /** The highest `createdAfter` that a refused registration has reported. */
+  private knownCreatedAfter = 0;
 
   constructor(
     private readonly requester: Requester,
@@ -85,16 +88,33 @@ export class Producer {
     }
   }
 
-  /** Each attempt has an epoch of its own, so that a delayed one cannot reopen an epoch that has entries. */
+  /**
+   * Each attempt has an epoch of its own, so that a delayed one cannot reopen an epoch that has entries.
+   * It also names a `createdAfter`, so that a delayed one cannot recreate the log after a delete.
+   */
   private async startEpoch(write: Write): Promise<void> {
-    await this.requester.fetchSuccess({
-      signal: write.signal,
-      hedging: "ping",
-      createRequest: () => {
-        this.epoch = this.identity.createEpoch();
-        return this.createRequest(write);
-      },
-    });
+    for (;;) {
+      const createdAfter = write.createdAfter ?? this.knownCreatedAfter;
+      const response = await this.requester.fetchResponse({
+        signal: write.signal,
+        hedging: "ping",
+        createRequest: () => {
+          this.epoch = this.identity.createEpoch();
+          return this.createRequest({ ...write, createdAfter });
+        },
+      });
+      if (isSuccess(response)) {
+        break;
+      }
+      const actualCreatedAfter = parseCreatedAfter(response.headers);
+      if (
+        write.createdAfter !== undefined ||
+        actualCreatedAfter <= createdAfter
+      ) {
+        throw parseError(response);
+      }
+      this.knownCreatedAfter = actualCreatedAfter;
+    }
     this.sequence = 1;
     this.declaredSnapshotted = false;
   }

@@ -1,3 +1,4 @@
+import type { ConditionalWrite } from "./conditional-write.js";
 import { checkInteger, type RejectionCode } from "./errors.js";
 import { encodeName, type HttpRequest, type HttpResponse } from "./http-api.js";
 import { decodeText } from "./messages.js";
@@ -20,6 +21,10 @@ export interface TenantTransport {
     options?: Options,
     successCodes?: RejectionCode[],
   ): Promise<HttpResponse | undefined>;
+  sendConditionalWrite(
+    write: ConditionalWrite,
+    options?: Options,
+  ): Promise<HttpResponse>;
 }
 
 interface DeletionStatus {
@@ -39,7 +44,9 @@ export class TenantAdmin {
   async revokeSubject(subject: string, options?: Options): Promise<RuleChange> {
     checkOptions("revokeSubject", options, ["signal"]);
     const target = `/v1/revoke?subject=${encodeName("subject", subject)}`;
-    return this.changeRules({ method: "POST", target }, options);
+    return parseJson(
+      await this.transport.sendWrite({ method: "POST", target }, options),
+    );
   }
 
   /** Replaces all limits of `prefix`. Without any, it removes the quota. */
@@ -56,13 +63,18 @@ export class TenantAdmin {
         ? ""
         : `&${name}=${checkInteger(name, value, 0)}`;
     }).join("");
-    return this.changeRules(
+    const target = formatTarget("quota", prefix);
+    const response = await this.transport.sendConditionalWrite(
       {
-        method: query === "" ? "DELETE" : "PUT",
-        target: formatTarget("quota", prefix) + query,
+        versionRequest: { method: "GET", target },
+        createRequest: (status) => ({
+          method: query === "" ? "DELETE" : "PUT",
+          target: `${target}${query}&version=${parseJson<{ version: string }>(status).version}`,
+        }),
       },
       options,
     );
+    return parseJson(response);
   }
 
   /** Returns the logs and bytes under any prefix, and its limits. */
@@ -96,21 +108,17 @@ export class TenantAdmin {
     }
   }
 
-  private async changeRules(
-    request: HttpRequest,
-    options?: Options,
-  ): Promise<RuleChange> {
-    const response = await this.transport.sendWrite(request, options);
-    return JSON.parse(decodeText(response!.body)) as RuleChange;
-  }
-
   private async readJson<T>(target: string, options?: Options): Promise<T> {
     const response = await this.transport.sendRead(
       { method: "GET", target },
       options,
     );
-    return JSON.parse(decodeText(response.body)) as T;
+    return parseJson(response);
   }
+}
+
+function parseJson<T>(response?: HttpResponse): T {
+  return JSON.parse(decodeText(response!.body)) as T;
 }
 
 function formatTarget(resource: string, prefix: string): string {

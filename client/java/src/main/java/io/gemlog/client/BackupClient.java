@@ -28,9 +28,6 @@ public interface BackupClient extends GemlogClient {
   CompletableFuture<Acknowledgment> importEntries(
       String log, long firstEntryNumber, long timestampMillis, List<byte[]> entries);
 
-  /** Sets the writer epoch, or fails with a {@link FencedException} unless that raises it. */
-  CompletableFuture<Acknowledgment> claimWriterEpoch(String log, long epoch);
-
   /**
    * Stores a snapshot as {@code info} describes it, and replaces no other. A token needs {@code
    * admin} and {@code manage}.

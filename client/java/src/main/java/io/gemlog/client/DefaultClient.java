@@ -124,7 +124,7 @@ final class DefaultClient implements BackupClient {
 
   @Override
   public CompletableFuture<Acknowledgment> putSnapshot(String log, LogCursor at, byte[] data) {
-    return submitSnapshot(log, "", at, /* confirmed= */ false, data);
+    return putSnapshotIf(log, LogProperties.EMPTY, "", at, /* confirmed= */ false, data);
   }
 
   @Override
@@ -132,17 +132,23 @@ final class DefaultClient implements BackupClient {
       String log, String name, LogCursor at, byte[] data) {
     return name.isEmpty()
         ? RejectedException.createInvalidFuture("snapshot name is empty")
-        : submitSnapshot(log, name, at, /* confirmed= */ false, data);
+        : putSnapshotIf(log, LogProperties.EMPTY, name, at, /* confirmed= */ false, data);
   }
 
   @Override
   public CompletableFuture<Acknowledgment> putConfirmedSnapshot(
       String log, LogCursor at, byte[] data) {
-    return submitSnapshot(log, "", at, /* confirmed= */ true, data);
+    return putSnapshotIf(log, LogProperties.EMPTY, "", at, /* confirmed= */ true, data);
   }
 
-  private CompletableFuture<Acknowledgment> submitSnapshot(
-      String log, String name, LogCursor at, boolean confirmed, byte[] data) {
+  @Override
+  public CompletableFuture<Acknowledgment> putSnapshotIf(
+      String log,
+      LogProperties expectedProperties,
+      String name,
+      LogCursor at,
+      boolean confirmed,
+      byte[] data) {
     return rejectIfInvalid(
         () -> {
           at.validate();
@@ -156,7 +162,8 @@ final class DefaultClient implements BackupClient {
               at.identity().equals(LogIdentity.ANY)
                   ? LogCursor.ofEntryNumber(at.entryNumber())
                   : at;
-          return new SnapshotWrite(this, log, put).submitWrite(cursor.identity());
+          return new SnapshotWrite(this, log, expectedProperties, put)
+              .submitWrite(cursor.identity());
         });
   }
 

@@ -2,14 +2,13 @@ package io.gemlog.client;
 
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.WriterFence;
-import io.gemlog.protocol.cluster.RecoveryHistory;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Implements {@link GemlogClient#fence} as a compare-and-set: a conflict reveals the current epoch,
  * and the next attempt claims a higher one. At most one claim of an epoch succeeds.
  */
-record FenceWrite(BackupClient client, String log) {
+record FenceWrite(GemlogClient client, String log) {
   private static final int MAX_ATTEMPT_COUNT = 64;
 
   CompletableFuture<Long> raiseEpoch() {
@@ -27,15 +26,12 @@ record FenceWrite(BackupClient client, String log) {
         .thenCompose(result -> result);
   }
 
-  /** A salvage may have lost epochs, which are all below the entry numbers that follow it. */
   private CompletableFuture<Long> repeatClaim(FencedException conflict, int attemptCount) {
     if (attemptCount == MAX_ATTEMPT_COUNT) {
       throw new RejectedException(
           Reason.BUFFER_FULL,
           "others fenced log=%s during each of %d attempts".formatted(log, attemptCount));
     }
-    long last = conflict.getLastEntryNumber();
-    long lostBound = RecoveryHistory.countGaps(last) > 0 ? last : 0;
-    return claimEpoch(Math.max(conflict.getWriterEpoch(), lostBound) + 1, attemptCount);
+    return claimEpoch(conflict.getNextWriterEpoch(), attemptCount);
   }
 }

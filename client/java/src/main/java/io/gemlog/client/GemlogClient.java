@@ -278,6 +278,12 @@ public interface GemlogClient extends SnapshotClient, FeedClient, ForkClient, Au
   CompletableFuture<Long> fence(String log);
 
   /**
+   * Sets the writer epoch, or fails with a {@link FencedException} unless that raises it. Claim 0,
+   * and then each {@link FencedException#getNextWriterEpoch}, as {@link #fence} does.
+   */
+  CompletableFuture<Acknowledgment> claimWriterEpoch(String log, long epoch);
+
+  /**
    * Returns a handle like {@link #withTimeout}, whose writes have an epoch from {@link #fence}, or
    * none for 0.
    *

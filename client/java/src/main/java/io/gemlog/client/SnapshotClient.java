@@ -1,6 +1,7 @@
 package io.gemlog.client;
 
 import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.snapshot.SnapshotId;
 import io.gemlog.protocol.snapshot.SnapshotInfo;
@@ -32,6 +33,18 @@ public interface SnapshotClient {
    * confirmed one replaces. A token needs {@code manage}.
    */
   CompletableFuture<Acknowledgment> putConfirmedSnapshot(String log, LogCursor at, byte[] data);
+
+  /**
+   * Stores a snapshot, which is unnamed if {@code name} is empty, or fails with a plain {@link
+   * ConflictException} unless the log has {@code expectedProperties}.
+   */
+  CompletableFuture<Acknowledgment> putSnapshotIf(
+      String log,
+      LogProperties expectedProperties,
+      String name,
+      LogCursor at,
+      boolean confirmed,
+      byte[] data);
 
   /** Returns the latest unnamed snapshot. Linearizable. */
   default CompletableFuture<Optional<Snapshot>> getSnapshot(String log) {

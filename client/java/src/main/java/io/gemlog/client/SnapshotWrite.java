@@ -3,6 +3,7 @@ package io.gemlog.client;
 import io.gemlog.client.SnapshotConflictException.Reason;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation.PutSnapshot;
@@ -20,18 +21,24 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotWrite {
   private final DefaultClient client;
   private final String log;
+  private final LogProperties expectedProperties;
   private final PutSnapshot put;
 
-  SnapshotWrite(DefaultClient client, String log, PutSnapshot put) {
+  SnapshotWrite(
+      DefaultClient client, String log, LogProperties expectedProperties, PutSnapshot put) {
     put.validate();
     this.client = client;
     this.log = log;
+    this.expectedProperties = expectedProperties;
     this.put = put;
   }
 
   CompletableFuture<Acknowledgment> submitWrite(LogIdentity identity) {
     CompletableFuture<Acknowledgment> write =
-        client.submitWrite(log, WriteCondition.NONE.withIdentity(identity), put);
+        client.submitWrite(
+            log,
+            WriteCondition.NONE.withIdentity(identity).withExpectedProperties(expectedProperties),
+            put);
     return write.exceptionallyCompose(
         failure ->
             failure instanceof ConflictException && !(failure instanceof FencedException)
@@ -58,7 +65,8 @@ final class SnapshotWrite {
           .verifyCursor(log, new LogCursor(put.id().entryNumber(), identity))
           .thenCompose(verified -> submitWrite(verified.identity()));
     }
-    SnapshotConflictException conflict = findConflict(state);
+    SnapshotConflictException conflict =
+        state.properties().matches(expectedProperties) ? findConflict(state) : null;
     return conflict == null ? write : CompletableFuture.failedFuture(conflict);
   }
 

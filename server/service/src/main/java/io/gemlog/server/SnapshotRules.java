@@ -4,6 +4,7 @@ import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogRevision;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.WriteOperation.PutSnapshot;
@@ -123,7 +124,9 @@ final class SnapshotRules {
       updates = updates.addUpdates(row.toRemoval());
       slotChanges.add(slots.createDelete(log.getSlotName(row.slotIndex())));
     }
-    if (added != null) {
+    if (added == null) {
+      updates = updates.addUpdates(LogRevision.toProperty(LogRevision.getRevision(state) + 1));
+    } else {
       updates =
           updates.addUpdates(added.toProperty()).addUpdates(SnapshotCatalog.SNAPSHOTTED_UPDATE);
       slotChanges.add(

@@ -24,6 +24,7 @@ import io.gemlog.protocol.tenant.TenantRule.Revocation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -101,6 +102,16 @@ public final class TenantAdmin {
 
   /** Replaces all limits of {@code prefix}. {@link QuotaLimits#NONE} removes its quota. */
   public CompletableFuture<RuleChange> setQuota(String prefix, QuotaLimits limits) {
+    return setQuota(prefix, limits, /* expectedIndex= */ null);
+  }
+
+  /**
+   * Like {@link #setQuota(String, QuotaLimits)}, but fails with a {@link
+   * ConcurrentModificationException} if a rule of the prefix may have changed after {@code
+   * expectedIndex}, a view index of {@link #getStatus}.
+   */
+  public CompletableFuture<RuleChange> setQuota(
+      String prefix, QuotaLimits limits, @Nullable Long expectedIndex) {
     Checks.checkWellFormed("prefix", prefix);
     limits.validate();
     return admin.startOperation(
@@ -109,8 +120,18 @@ public final class TenantAdmin {
             changePrefix(
                 operation,
                 prefix,
+                expectedIndex,
                 index -> new SetQuota(prefix, limits, index),
-                reply -> awaitMeasurement(operation, prefix, reply)));
+                reply -> {
+                  if (reply.applied()) {
+                    awaitMeasurement(operation, prefix, reply);
+                  } else {
+                    operation.future.completeExceptionally(
+                        new ConcurrentModificationException(
+                            "the rules of prefix=%s may have changed since version=%d"
+                                .formatted(prefix, expectedIndex)));
+                  }
+                }));
   }
 
   private static void awaitMeasurement(
@@ -194,18 +215,13 @@ public final class TenantAdmin {
     Checks.checkWellFormed("prefix", prefix);
     return admin.startOperation(
         timeout,
-        operation -> {
-          if (expectedIndex == null) {
+        operation ->
             changePrefix(
                 operation,
                 prefix,
+                expectedIndex,
                 index -> new DeletePrefix(prefix, index),
-                operation.future::complete);
-          } else {
-            changeRules(
-                operation, new DeletePrefix(prefix, expectedIndex), operation.future::complete);
-          }
-        });
+                operation.future::complete));
   }
 
   /** Completes once the deletion at {@code viewIndex} has ended, and logs can be created again. */
@@ -282,12 +298,20 @@ public final class TenantAdmin {
     operation.callLeader(new ChangeRules(command), reply -> next.accept((RulesChanged) reply));
   }
 
-  /** Repeats the compare-and-set for the leader's latest view index until it applies. */
+  /**
+   * Runs the compare-and-set once for {@code expectedIndex}. Without one, it repeats it for the
+   * leader's latest view index until it applies.
+   */
   private static void changePrefix(
       AdminOperation<?> operation,
       String prefix,
+      @Nullable Long expectedIndex,
       LongFunction<TenantCommand> createCommand,
       Consumer<RulesChanged> next) {
+    if (expectedIndex != null) {
+      changeRules(operation, createCommand.apply(expectedIndex), next);
+      return;
+    }
     operation.callLeader(
         new GetPrefixStatus(prefix),
         status ->
@@ -298,7 +322,7 @@ public final class TenantAdmin {
                   if (reply.applied()) {
                     next.accept(reply);
                   } else {
-                    changePrefix(operation, prefix, createCommand, next);
+                    changePrefix(operation, prefix, /* expectedIndex= */ null, createCommand, next);
                   }
                 }));
   }

@@ -14,6 +14,7 @@ import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.tenant.QuotaLimits;
 import io.gemlog.runtime.security.Operation;
 import java.time.Duration;
+import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +33,8 @@ public final class TenantApi {
 
   private record ChangeResponse(String message, List<String> unconfirmedServers) {}
 
+  private record QuotaStatus(String version) {}
+
   private record DeletionStatus(boolean running, String version) {}
 
   private final TenantAdmin tenants;
@@ -47,7 +50,7 @@ public final class TenantApi {
   public Map<String, Route> createRoutes() {
     return Map.of(
         "/v1/revoke", this::revokeSubject,
-        "/v1/quota", this::changeQuota,
+        "/v1/quota", this::handleQuota,
         "/v1/usage", this::serveUsage,
         "/v1/deletion", this::handleDeletion);
   }
@@ -56,15 +59,49 @@ public final class TenantApi {
     checkRequest(exchange, "POST", "subject");
     exchange.getAuthorization().checkAdministration();
     String subject = getParameter(exchange, "subject");
-    runChange(exchange, () -> tenants.revokeSubject(subject));
+    runIfConnected(exchange, () -> runChange(exchange, () -> tenants.revokeSubject(subject)));
+  }
+
+  /** A request that has waited in a paused server must not undo what its client did since. */
+  private static void runIfConnected(Exchange exchange, Runnable change) {
+    exchange.runAfterPendingInput(
+        () -> {
+          if (exchange.isConnected()) {
+            change.run();
+          }
+        });
+  }
+
+  private void handleQuota(Exchange exchange) {
+    if (!exchange.getMethod().name().equals("GET")) {
+      changeQuota(exchange);
+      return;
+    }
+    checkRequest(exchange, "GET", "prefix");
+    exchange.getAuthorization().checkAdministration();
+    String prefix = getParameter(exchange, "prefix");
+    runOperation(
+        exchange,
+        administrationPermits,
+        () -> tenants.getStatus(prefix),
+        status ->
+            OperationsApi.respondWithValue(
+                exchange, new QuotaStatus(Long.toString(status.viewIndex()))));
   }
 
   private void changeQuota(Exchange exchange) {
     boolean removes = exchange.getMethod().name().equals("DELETE");
     if (removes) {
-      checkRequest(exchange, "DELETE", "prefix");
+      checkRequest(exchange, "DELETE", "prefix", "version");
     } else {
-      checkRequest(exchange, "PUT, DELETE", "prefix", "maxLogs", "maxBytes", "bytesPerSecond");
+      checkRequest(
+          exchange,
+          "GET, PUT, DELETE",
+          "prefix",
+          "version",
+          "maxLogs",
+          "maxBytes",
+          "bytesPerSecond");
     }
     exchange.getAuthorization().checkAdministration();
     String prefix = getParameter(exchange, "prefix");
@@ -76,7 +113,8 @@ public final class TenantApi {
     if (!removes && limits.limitsNothing()) {
       throw HttpError.ofInvalid("a quota needs maxLogs, maxBytes or bytesPerSecond");
     }
-    runChange(exchange, () -> tenants.setQuota(prefix, limits));
+    Long version = findNumber(exchange, "version");
+    runChange(exchange, () -> tenants.setQuota(prefix, limits, version));
   }
 
   private void runChange(Exchange exchange, Supplier<CompletableFuture<RuleChange>> change) {
@@ -120,13 +158,7 @@ public final class TenantApi {
       return;
     }
     Long version = findNumber(exchange, "version");
-    // A request that has waited in a paused server must not delete what its client made since.
-    exchange.runAfterPendingInput(
-        () -> {
-          if (exchange.isConnected()) {
-            startDeletion(exchange, prefix, version);
-          }
-        });
+    runIfConnected(exchange, () -> startDeletion(exchange, prefix, version));
   }
 
   private void startDeletion(Exchange exchange, String prefix, @Nullable Long version) {
@@ -178,6 +210,8 @@ public final class TenantApi {
       case AdminException refusal when refusal.isOutcomeUnknown() ->
           HttpError.ofUnknownOutcome(message);
       case AdminException refusal when refusal.isTimeout() -> HttpError.ofUnavailable(message);
+      case ConcurrentModificationException _ ->
+          new HttpError(PRECONDITION_FAILED, "version-changed", message);
       case AdminException _, IllegalArgumentException _ -> HttpError.ofInvalid(message);
       default -> failure;
     };

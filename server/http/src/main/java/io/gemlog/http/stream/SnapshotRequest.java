@@ -25,6 +25,8 @@ import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogRevision;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.ReadRange;
@@ -43,6 +45,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One request for the snapshots of a log. Owned by the loop. */
 final class SnapshotRequest {
@@ -51,6 +55,8 @@ final class SnapshotRequest {
 
   private static final AsciiString CONFIRMED = AsciiString.cached("gemlog-snapshot-confirmed");
   private static final AsciiString TIMESTAMP = AsciiString.cached("gemlog-snapshot-timestamp");
+  private static final List<String> DISCARD_STATE_KEYS =
+      Stream.concat(PropertySummary.KEYS.stream(), Stream.of(LogRevision.KEY)).toList();
 
   private final GemlogClient client;
   private final GemlogClient bulkClient;
@@ -58,6 +64,7 @@ final class SnapshotRequest {
   private final Exchange exchange;
   private final boolean lists;
   private final String log;
+  private final @Nullable Long expectedRevision;
 
   /** Checks the method, the parameters and the token, or throws {@link HttpError}. */
   SnapshotRequest(
@@ -69,6 +76,7 @@ final class SnapshotRequest {
     this.exchange = exchange;
     this.lists = exchange.getPath().startsWith(LIST_PREFIX);
     this.log = exchange.getPath().substring((lists ? LIST_PREFIX : SNAPSHOT_PREFIX).length());
+    this.expectedRevision = StreamHeaders.parseRevision(exchange);
     exchange.getAuthorization().checkLog(checkRequest(), log);
   }
 
@@ -138,14 +146,8 @@ final class SnapshotRequest {
       throw HttpError.ofInvalid("parameters name and confirm exclude each other");
     }
     byte[] body = WriteRequest.getUnencodedBody(exchange);
-    CompletableFuture<Acknowledgment> write;
-    if (confirms) {
-      write = bulkClient.putConfirmedSnapshot(log, at, body);
-    } else if (name.isEmpty()) {
-      write = bulkClient.putSnapshot(log, at, body);
-    } else {
-      write = bulkClient.putNamedSnapshot(log, name, at, body);
-    }
+    CompletableFuture<Acknowledgment> write =
+        bulkClient.putSnapshotIf(log, getExpectedProperties(), name, at, confirms, body);
     exchange.replaceBodyWithCopy(body.length);
     exchange.await(
         write,
@@ -153,7 +155,13 @@ final class SnapshotRequest {
         failure -> exchange.fail(translateFailure(unwrapFailure(failure))));
   }
 
-  private static Throwable translateFailure(Throwable failure) {
+  private LogProperties getExpectedProperties() {
+    return expectedRevision == null
+        ? LogProperties.EMPTY
+        : LogRevision.toProperty(expectedRevision);
+  }
+
+  private Throwable translateFailure(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case SnapshotConflictException conflict ->
@@ -164,7 +172,9 @@ final class SnapshotRequest {
             case SUPERSEDED -> new HttpError(CONFLICT, "snapshot-superseded", message);
           };
       case ConflictException conflict when StreamErrors.isUnexplainedConflict(conflict) ->
-          HttpError.ofUnavailable("the log has changed meanwhile: " + message);
+          expectedRevision == null
+              ? HttpError.ofUnavailable("the log has changed meanwhile: " + message)
+              : StreamErrors.createRevisionChanged(log, expectedRevision);
       case TrimmedException removal -> StreamErrors.createRemoved(removal);
       default -> StreamErrors.translateFence(failure);
     };
@@ -184,15 +194,21 @@ final class SnapshotRequest {
 
   private void discardSnapshot(SnapshotId id, LogIdentity identity) {
     WriteCondition condition =
-        WriteCondition.NONE.withIdentity(LogIdentity.ofCreatedAfter(identity.maxCreatedAfter()));
+        WriteCondition.NONE
+            .withIdentity(LogIdentity.ofCreatedAfter(identity.maxCreatedAfter()))
+            .withExpectedProperties(getExpectedProperties());
     exchange.await(
         client.discardSnapshotIf(log, condition, id),
         _ -> exchange.respond(NO_CONTENT, exchange.createHeaders()),
         failure -> {
           if (StreamErrors.isUnexplainedConflict(failure)) {
             exchange.await(
-                client.getState(log, PropertySummary.KEYS),
-                state -> exchange.fail(createAbsence(id, identity, state)));
+                client.getState(log, DISCARD_STATE_KEYS),
+                state -> {
+                  HttpError absence = createAbsence(id, identity, state);
+                  StreamErrors.checkRevision(log, state, expectedRevision);
+                  exchange.fail(absence);
+                });
           } else {
             exchange.fail(StreamErrors.translateFence(failure));
           }

@@ -1,8 +1,11 @@
 package io.gemlog.http.stream;
 
+import static io.gemlog.protocol.Failures.unwrapFailure;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
 
+import io.gemlog.client.FencedException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.http.presence.PresenceApi;
@@ -32,6 +35,7 @@ import io.gemlog.http.transport.Route;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogRevision;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.runtime.EventLoop;
@@ -43,10 +47,12 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of the Durable Streams protocol and of Gemlog's extensions. Owned by the loop. */
@@ -56,6 +62,7 @@ public final class StreamApi {
   private static final String PRESENCE_PREFIX = "/v1/presence/";
   private static final String RETENTION_PREFIX = "/v1/retention/";
   private static final String FENCE_PREFIX = "/v1/fence/";
+  private static final String REVISION_PREFIX = "/v1/revision/";
   private static final String LIST_PATH = "/v1/streams";
   private static final String SOCKET_PATH = "/v1/socket";
 
@@ -119,27 +126,18 @@ public final class StreamApi {
   }
 
   public Map<String, Route> createRoutes() {
-    return Map.of(
-        STREAM_PREFIX,
-        this::handleStream,
-        TRIM_PREFIX,
-        this::trimLog,
-        RETENTION_PREFIX,
-        this::setRetention,
-        FENCE_PREFIX,
-        this::fenceLog,
-        SnapshotRequest.SNAPSHOT_PREFIX,
-        this::handleSnapshot,
-        SnapshotRequest.LIST_PREFIX,
-        this::handleSnapshot,
-        PRESENCE_PREFIX,
-        this::joinPresence,
-        FeedApi.PATH,
-        feed::handleRequest,
-        LIST_PATH,
-        this::listLogs,
-        SOCKET_PATH,
-        this::openSocket);
+    return Map.ofEntries(
+        Map.entry(STREAM_PREFIX, this::handleStream),
+        Map.entry(TRIM_PREFIX, this::trimLog),
+        Map.entry(RETENTION_PREFIX, this::setRetention),
+        Map.entry(FENCE_PREFIX, this::fenceLog),
+        Map.entry(REVISION_PREFIX, this::readRevision),
+        Map.entry(SnapshotRequest.SNAPSHOT_PREFIX, this::handleSnapshot),
+        Map.entry(SnapshotRequest.LIST_PREFIX, this::handleSnapshot),
+        Map.entry(PRESENCE_PREFIX, this::joinPresence),
+        Map.entry(FeedApi.PATH, feed::handleRequest),
+        Map.entry(LIST_PATH, this::listLogs),
+        Map.entry(SOCKET_PATH, this::openSocket));
   }
 
   private void handleStream(Exchange exchange) {
@@ -358,11 +356,47 @@ public final class StreamApi {
         || exchange.findHeader(StreamHeaders.CREATED_AFTER) != null) {
       throw StreamErrors.createUnsupported("If-Match or Gemlog-Created-After on a fence");
     }
-    exchange.await(
-        client.fence(log),
+    Consumer<Long> responder =
         epoch ->
             exchange.respond(
-                NO_CONTENT, exchange.createHeaders().add(StreamHeaders.WRITER_EPOCH, epoch)));
+                NO_CONTENT, exchange.createHeaders().add(StreamHeaders.WRITER_EPOCH, epoch));
+    String claim = exchange.findParameter("claim");
+    if (claim == null) {
+      exchange.await(client.fence(log), responder);
+      return;
+    }
+    long epoch = StreamHeaders.parseNumber("claim", claim);
+    exchange.await(
+        client.claimWriterEpoch(log, epoch),
+        _ -> responder.accept(epoch),
+        failure ->
+            exchange.fail(
+                unwrapFailure(failure) instanceof FencedException conflict
+                    ? new HttpError(
+                            PRECONDITION_FAILED,
+                            "version-changed",
+                            "claim=%d does not raise the epoch of log=%s".formatted(epoch, log))
+                        .withHeader(StreamHeaders.NEXT_WRITER_EPOCH, conflict.getNextWriterEpoch())
+                    : failure));
+  }
+
+  /** Needs the permission of any write that can expect a revision, and not {@code read}. */
+  private void readRevision(Exchange exchange) {
+    checkMethod(exchange, HttpMethod.GET);
+    RangeParameters.checkSupported(exchange);
+    String log = exchange.getPath().substring(REVISION_PREFIX.length());
+    if (!exchange.getAuthorization().permitsLog(Operation.MANAGE, log)) {
+      exchange.getAuthorization().checkLog(Operation.APPEND, log);
+    }
+    exchange.await(
+        client.getState(log, List.of(LogRevision.KEY)),
+        state -> {
+          ResponseHeaders headers = exchange.createHeaders();
+          headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+          headers.add(StreamHeaders.REVISION, LogRevision.getRevision(state));
+          StreamHeaders.addCreatedAfter(headers, state.createdAfter());
+          exchange.respond(NO_CONTENT, headers);
+        });
   }
 
   private void handleSnapshot(Exchange exchange) {

@@ -12,7 +12,9 @@ import io.gemlog.client.TrimmedException;
 import io.gemlog.http.stream.write.ForkLinks;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.LogIdentity;
+import io.gemlog.protocol.LogRevision;
 import io.gemlog.protocol.LogState;
+import org.jspecify.annotations.Nullable;
 
 /** The errors that depend on the state of a log. */
 public final class StreamErrors {
@@ -43,6 +45,20 @@ public final class StreamErrors {
           .withHeader(StreamHeaders.CREATED_AFTER, state.createdAfter())
           .withHeader(StreamHeaders.FIRST_ENTRY, state.firstEntryNumber());
     }
+  }
+
+  /** Refuses a write whose {@code expectedRevision}, if any, is not that of {@code state}. */
+  public static void checkRevision(String log, LogState state, @Nullable Long expectedRevision) {
+    if (expectedRevision != null && expectedRevision != LogRevision.getRevision(state)) {
+      throw createRevisionChanged(log, expectedRevision);
+    }
+  }
+
+  static HttpError createRevisionChanged(String log, long expectedRevision) {
+    return new HttpError(
+        PRECONDITION_FAILED,
+        "version-changed",
+        "log=%s has changed since Gemlog-Revision=%d".formatted(log, expectedRevision));
   }
 
   /** Returns whether only the state of the log tells how to respond to {@code failure}. */

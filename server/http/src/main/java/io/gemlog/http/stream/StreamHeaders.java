@@ -6,10 +6,12 @@ import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
+import io.gemlog.protocol.LogRevision;
 import io.gemlog.protocol.WriterFence;
 import io.netty.util.AsciiString;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header names of the Durable Streams protocol and of Gemlog's extensions, with their parsers.
@@ -40,6 +42,8 @@ public final class StreamHeaders {
   static final AsciiString FIRST_RETAINED = AsciiString.cached("gemlog-first-retained");
   public static final AsciiString CREATED_AFTER = AsciiString.cached("gemlog-created-after");
   static final AsciiString WRITER_EPOCH = AsciiString.cached("gemlog-writer-epoch");
+  static final AsciiString NEXT_WRITER_EPOCH = AsciiString.cached("gemlog-next-writer-epoch");
+  static final AsciiString REVISION = AsciiString.cached("gemlog-revision");
   public static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
   public static final AsciiString TRUE = AsciiString.cached("true");
 
@@ -69,6 +73,12 @@ public final class StreamHeaders {
   public static long parseWriterEpoch(Exchange exchange) {
     String text = exchange.findHeader(WRITER_EPOCH);
     return text == null ? WriterFence.NO_EPOCH : parseNumber("Gemlog-Writer-Epoch", text);
+  }
+
+  /** Returns the {@link LogRevision} that Gemlog-Revision expects, or null without that header. */
+  public static @Nullable Long parseRevision(Exchange exchange) {
+    String text = exchange.findHeader(REVISION);
+    return text == null ? null : parseNumber("Gemlog-Revision", text);
   }
 
   public static boolean requestsClose(Exchange exchange) {
