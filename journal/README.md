@@ -117,6 +117,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Retries and failover in the browser client](browser-failover.md)
 - [The cost of a browser tab](browser-tabs.md)
 - [Hedged writes in the browser](hedged-writes.md)
+- [Late duplicates of the browser client's writes](late-duplicate-writes.md)
 - [Telling a viewer that its server has failed](server-watches.md)
 - [Many tabs that open at once](opening-storms.md)
 - [What an idle tab costs](idle-tabs.md)
