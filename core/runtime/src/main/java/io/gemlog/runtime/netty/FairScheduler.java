@@ -36,7 +36,6 @@ final class FairScheduler {
 
   private @Nullable Runnable runningTask;
   private boolean inputStarted;
-  private boolean overloaded;
 
   private long quantumEndNanos;
   private long sliceEndNanos;
@@ -56,11 +55,6 @@ final class FairScheduler {
 
   boolean hasTasks() {
     return !priorityTasks.isEmpty() || !newTasks.isEmpty() || !backlog.isEmpty();
-  }
-
-  /** Returns whether the last slice left a task without its first quantum. */
-  boolean isOverloaded() {
-    return overloaded;
   }
 
   /**
@@ -84,13 +78,10 @@ final class FairScheduler {
    */
   void runSlice() {
     inputStarted = false;
-    overloaded = false;
     if (hasTasks()) {
       boolean hadBacklog = !backlog.isEmpty();
       long nowNanos = runTasks(priorityTasks, clock.getAsLong(), MAX_SLICE_NANOS);
-      overloaded = !priorityTasks.isEmpty();
       nowNanos = runTasks(newTasks, nowNanos, MAX_SLICE_NANOS);
-      overloaded |= !newTasks.isEmpty();
       long shareNanos =
           Math.min(Math.max(QUANTUM_NANOS, nowNanos - sliceEndNanos), MAX_BACKLOG_NANOS);
       sliceEndNanos = runTasks(backlog, nowNanos, hadBacklog ? shareNanos : 0);

@@ -33,11 +33,6 @@ final class LoopThread implements FairExecutor {
   /** The number of flushes over which {@link #flushNanos} is averaged. */
   private static final int FLUSH_SMOOTHING = 1024;
 
-  /** An overloaded loop flushes its clients after this multiple of the time that it will take. */
-  private static final int OVERLOAD_FLUSH_FACTOR = 15;
-
-  private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-
   final FairScheduler fairScheduler;
 
   /** As one task, the flushes of a fan-out delay other work by one quantum. */
@@ -58,7 +53,6 @@ final class LoopThread implements FairExecutor {
   /** The mean time of a write to a client's socket, which the task that causes one is charged. */
   private long flushNanos;
 
-  private long flushEndNanos = System.nanoTime();
   private long extendedEndNanos = System.nanoTime();
 
   private final Object externalTasksLock = new Object();
@@ -236,27 +230,10 @@ final class LoopThread implements FairExecutor {
 
   private void runTasksAndFlushes() {
     runTasks();
-    if (postponesClientFlushes()) {
-      runFlushes(flushes);
-      return;
-    }
     while (!(flushes.isEmpty() && clientFlushes.isEmpty()) && !stopped) {
       runFlushes(flushes);
       flushClients();
     }
-  }
-
-  /**
-   * Fewer and larger writes shorten a backlog. Its tasks keep the next iteration from blocking. See
-   * journal/suspensions-near-saturation.md.
-   */
-  private boolean postponesClientFlushes() {
-    return fairScheduler.isOverloaded()
-        && !closeRequested
-        && System.nanoTime() - flushEndNanos
-            < Math.min(
-                OVERLOAD_FLUSH_FACTOR * flushNanos * clientFlushes.size(),
-                MAX_FLUSH_INTERVAL_NANOS);
   }
 
   private void flushClients() {
@@ -264,9 +241,9 @@ final class LoopThread implements FairExecutor {
     if (count > 0) {
       long startNanos = System.nanoTime();
       runFlushes(clientFlushes);
-      flushEndNanos = System.nanoTime();
       flushNanos =
-          (FLUSH_SMOOTHING * flushNanos + flushEndNanos - startNanos) / (FLUSH_SMOOTHING + count);
+          (FLUSH_SMOOTHING * flushNanos + System.nanoTime() - startNanos)
+              / (FLUSH_SMOOTHING + count);
     }
   }
 

@@ -59,18 +59,6 @@ class FairSchedulerTest {
   }
 
   @Test
-  void longTasksAloneAreNoOverload() {
-    IntStream.range(0, 2 * QUANTA_PER_SLICE).forEach(this::addInfiniteTask);
-
-    runSliceAfter(0);
-    assertThat(scheduler.isOverloaded()).isTrue();
-
-    runSliceAfter(0);
-    assertThat(scheduler.hasTasks()).isTrue();
-    assertThat(scheduler.isOverloaded()).isFalse();
-  }
-
-  @Test
   void resumesARoundThatExceedsTheSlice() {
     IntStream.range(0, QUANTA_PER_SLICE + 1).forEach(this::addInfiniteTask);
     long startNanos = nowNanos;
