@@ -33,7 +33,7 @@ The client repeats a write on another server when its own is silent. The first a
 | `fence` | The client names the epoch. Its claims rise, so no earlier one exceeds the result. | One round trip, which the gateway used to make |
 | `setQuota` | The view index, which the controllers already tested for the gateway | One round trip, likewise |
 
-Comparing the old value instead of a counter would let a late attempt through after A, B, A. The primary raises the revision itself on a discard, because a closed log takes no separate append, and the discard may come from any interface. A put does not raise it, so concurrent puts do not conflict.
+Comparing the old value instead of a counter would let a late attempt through after A, B, A. The primary raises the revision itself on a discard, because a closed log takes no separate append, and the discard may come from any interface. A put does not raise it, so concurrent puts do not conflict. A backup omits it: at first it did not, and `backup verify` then reported a discarded snapshot as a differing property.
 
 The revision has a route of its own, since a writer may lack `read`. Guessing 0, as the registration does, would upload every Yjs snapshot twice once a log has a retention.
 

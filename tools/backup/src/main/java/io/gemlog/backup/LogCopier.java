@@ -172,7 +172,8 @@ final class LogCopier {
     }
     long firstEntryNumber = state.firstEntryNumber();
     extents.removeIf(extent -> extent.lastEntryNumber() < firstEntryNumber);
-    LogState stored = state.withProperties(new SnapshotCatalog(state.properties()).omitRows());
+    LogState stored =
+        state.withProperties(new SnapshotCatalog(state.properties()).omitBookkeeping());
     index.appendFrame(new LogImage(name, stored, extents, snapshots.listCopies(state))::writeTo);
     progress.addLog();
   }

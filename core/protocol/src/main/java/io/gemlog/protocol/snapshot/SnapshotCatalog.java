@@ -2,6 +2,7 @@ package io.gemlog.protocol.snapshot;
 
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogRevision;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -98,11 +99,13 @@ public record SnapshotCatalog(LogProperties properties) {
     return properties.listKeys(NAMED_PREFIX, Limits.MAX_NAMED_SNAPSHOTS).size();
   }
 
-  /** Returns the properties that are not rows. */
-  public LogProperties omitRows() {
+  /**
+   * Returns the properties without the rows and the {@link LogRevision}, which a discard raises.
+   */
+  public LogProperties omitBookkeeping() {
     Map<String, String> removals = new TreeMap<>();
     properties.listKeys(PREFIX, MAX_SLOT_COUNT).forEach(key -> removals.put(key, ""));
-    return properties.merge(LogProperties.of(removals));
+    return properties.merge(LogProperties.of(removals)).merge(LogRevision.toProperty(0));
   }
 
   /** Returns why a client must not apply {@code updates} to these properties, or null. */
