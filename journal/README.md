@@ -20,6 +20,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Forks](forks.md)
 - [Grants, revocation, quotas and deleting a prefix](tenants.md)
 - [A paused server accepted a revoked token](revocation-at-a-paused-server.md)
+- [A forced recovery reopened a superseded configuration](superseded-configuration.md)
 - [Recovery points and damage repair](recovery-points.md)
 - [The whole recovery history](recovery-archive.md)
 - [Records that a salvage can neither prove nor refute](unconfirmed-records.md)
@@ -42,6 +43,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Placement on a ring](ring-placement.md)
 - [Splitting shards online](online-splits.md)
 - [Scaling to a fleet](fleet-scale.md)
+- [Where the time goes](where-the-time-goes.md)
+- [The loss of a zone](zone-loss.md)
 - [Idle servers and idle shards](idle-servers.md)
 - [15,000 shards lose a server](mass-reconfiguration.md)
 
@@ -55,6 +58,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Suspension on silence](suspension-on-silence.md)
 - [Announced pauses](announced-pauses.md)
 - [Failover drills](failover-drills.md)
+- [Compiling a failover's code early](early-compilation.md)
+- [Suspensions near saturation](suspensions-near-saturation.md)
 - [Saves, reads and subscriptions directly after a failover](catch-up-after-a-failover.md)
 - [Slowness is judged at the leader](slowness-at-the-leader.md)
 - [Failover at peak load](failover-at-peak-load.md)
@@ -140,6 +145,11 @@ One entry for each design decision, with the options, their measurements and the
 - [The black-box check](black-box-check.md)
 - [Checking the browser client from its promises](browser-check.md)
 - [Histories under suspensions and splits](histories-under-suspensions-and-splits.md)
+- [The promise check of 0.3.0](promise-check.md)
+- [Applications built from the manual](applications-from-the-manual.md)
+- [Assumptions about libraries and platforms](library-assumptions.md)
+- [Intermittent failures and the duration of CI](continuous-integration.md)
+- [Package structure](package-structure.md)
 - [Design review](design-review.md)
 - [Deterministic simulation](deterministic-simulation.md)
 - [Checking durability per append](durability-checks.md)
