@@ -12,9 +12,10 @@ The tests of real processes ran in loops, five to seven at once on eight cores, 
 |---|---|---|
 | The first page of the change feed | A poll with changes returns after 500 ms, with `upToDate` false. A cold server took 618 ms. Short pauses of one server reproduced it in 1 of 12 polls, with the right numbers. | The test follows the cursor, as the manual asks |
 | The timeline of a takeover | The report had no takeover. Stalls suspend healthy servers, the chosen one too, which then leads no shard. | Thresholds of seconds for this test |
+| The same test, on two cores | Its steps were out of order. The reads of 200 appends/s start drills, which continue up to the fault. | No drills in this test |
 | `bench tabs` over TLS | No delivery completed in 6 s | A run without a sample is repeated for longer; each must be free of violations |
 | `gemlog demo` | The editors' backlog grew, and the client shed load. A user with a slow machine would have seen "verification failed". | An editor has at most 16 incomplete edits, instead of 256 |
-| Tests that select members (by reading) | The stall-tolerant options predated suspensions | They include `min-suspension-timeout`, and four more classes use them |
+| Tests that select members (by reading) | The stall-tolerant options predated suspensions and drills | They prevent both, and four more classes use them |
 | The expected failure for a slow uplink | At 40 kB/s, four seeds raised the p99 by 10% to 32%, against a limit of 25% | 30 kB/s raises it by 56% to 70%. At 20 kB/s the outcome depends on the seed again, and 10 kB/s passes. |
 
 ESLint's pattern named a directory that no longer existed, so it had checked nothing.

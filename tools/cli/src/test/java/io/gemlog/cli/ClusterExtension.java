@@ -50,8 +50,8 @@ public final class ClusterExtension
   }
 
   /**
-   * Returns options under which no stall of a busy machine removes a member, for tests that assert
-   * a copy count or select members. A killed server is still removed at once.
+   * Returns options under which neither a drill nor a stall of a busy machine removes a member, for
+   * tests that assert a copy count or select members. A killed server is still removed at once.
    */
   public static LaunchOptions createStallTolerantOptions() {
     LaunchOptions options = new LaunchOptions();
@@ -65,7 +65,7 @@ public final class ClusterExtension
             "slow-peer-timeout")) {
       options.putSetting(NodeId.Role.SERVER, name, "30s");
     }
-    return options;
+    return options.putSetting(NodeId.Role.SERVER, "drill-rate", "1000000");
   }
 
   public LocalCluster getCluster() {

@@ -33,11 +33,12 @@ class FailureBenchmarkTest {
             + " --set logs.count=100 --set generator.clients=2 --set cluster.servers=4"
             + " --set cluster.controllers=1 --set cluster.shards=8";
     ProcessBuilder builder = CommandResult.createProcess(arguments.split(" "));
-    // A stall of a busy machine would otherwise move the server's primaries before its pause.
+    // A drill or a stall would otherwise move the server's primaries before its pause.
     builder
         .environment()
         .putAll(
             Map.of(
+                "GEMLOG_DRILL_RATE", "1000000",
                 "GEMLOG_MIN_SUSPENSION_TIMEOUT", "2s",
                 "GEMLOG_FAILURE_TIMEOUT", "4s",
                 "GEMLOG_SOLE_FAILURE_TIMEOUT", "30s",
