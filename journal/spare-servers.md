@@ -67,6 +67,12 @@ It costs one message of a few bytes for each witness when a primary changes its 
 
 **The model.** With five versions, `reboots.pml` first violated P2 with this step. The model had kept a witness established after adopting a configuration without it, whereas the code takes a bound only from a current witness. The adoption now clears that state.
 
+## A proposal that waited for its repetition
+
+One of about 4,000 new seeds violated `SPARE_COPY` (80200742, at `4e929d0e`). A primary had proposed to continue alone, and its peers then returned. It can name witnesses only once the leader has rejected that proposal, which happens at the first repetition that arrives a second after the original. The original was delayed, the third repetition came slightly too early, and the backoff put the fourth 1.2 s later. The shard paused for over 2.4 s, and acknowledged nothing on too few copies.
+
+Proposals with one copy are now repeated every 0.3 s. A timer at the leader would save those messages, but the guard would have to store the proposals. `IsolatedServerScenarioTest` checks the interval.
+
 ## Wrong guesses
 
 - Four quarantined servers of six seemed enough to lose a copy. They are not: the others then find most peers late, suspect themselves, and remove nobody. It takes a real failure besides.

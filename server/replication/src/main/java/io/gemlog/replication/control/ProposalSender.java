@@ -19,6 +19,11 @@ import org.slf4j.LoggerFactory;
 public final class ProposalSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProposalSender.class);
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long MAX_RESEND_INTERVAL_NANOS = 8 * RESEND_INTERVAL_NANOS;
+
+  /** The leader delays a proposal with one copy, and decides it only when a repetition arrives. */
+  private static final long MAX_SOLE_RESEND_INTERVAL_NANOS = 2 * RESEND_INTERVAL_NANOS;
+
   private static final int MAX_BATCH_SIZE = 4096;
 
   private record Undecided(Proposal proposal, long sentNanos, long intervalNanos) {}
@@ -67,9 +72,7 @@ public final class ProposalSender {
     undecided.remove(shard);
   }
 
-  /**
-   * Repeats the overdue proposals, directly and through a peer, at intervals that grow to 1.2 s.
-   */
+  /** Repeats the overdue proposals, directly and through a peer, at growing intervals. */
   public void onTick(long nowNanos) {
     unloggedCounts.forEach(
         (reason, count) -> LOGGER.info("Proposed to reconfigure shardCount={}: {}", count, reason));
@@ -81,10 +84,12 @@ public final class ProposalSender {
             return entry;
           }
           overdue.add(entry.proposal());
+          long maxIntervalNanos =
+              entry.proposal().getCopySet().size() == 1
+                  ? MAX_SOLE_RESEND_INTERVAL_NANOS
+                  : MAX_RESEND_INTERVAL_NANOS;
           return new Undecided(
-              entry.proposal(),
-              nowNanos,
-              Math.min(2 * entry.intervalNanos(), 8 * RESEND_INTERVAL_NANOS));
+              entry.proposal(), nowNanos, Math.min(2 * entry.intervalNanos(), maxIntervalNanos));
         });
     sendBatches(overdue, relay.andThen(controllers::send));
   }

@@ -5,8 +5,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ShardScenario;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +49,31 @@ final class IsolatedServerScenarioTest extends ShardScenario {
     crashBackup2();
 
     assertSoleMember(healthy);
+  }
+
+  /**
+   * The leader rejects such a proposal only when a repetition arrives, and appends wait for that.
+   */
+  @Test
+  void proposalToContinueAloneIsRepeatedWithoutALongBackoff() {
+    var proposals =
+        messages
+            .select(Propose.class)
+            .from(primary)
+            .where(
+                propose ->
+                    propose.proposals().stream()
+                        .anyMatch(
+                            proposal -> proposal.getCopySet().size() == 1 && !proposal.isDryRun()))
+            .drop();
+    crash(backup1, backup2);
+    waitUntil(proposals::wasSent);
+
+    for (int intervalCount = 0; intervalCount < 8; intervalCount++) {
+      int sentCount = proposals.getSent().size();
+      runFor(ofMillis(500));
+      assertThat(proposals.getSent()).hasSizeGreaterThan(sentCount);
+    }
   }
 
   private void crashBackup2() {
