@@ -54,7 +54,14 @@ A local cluster with more than two servers a core now runs them at nice 15 in on
 
 With those changes, 60 servers with 8,000 shards on 5 contended cores formed without an election. But 30 s later each still took 6.5% of a core, which was all there was: the delays kept every server at the full rate of probes, and 78 times a server that had not run blamed the leader and reconnected. So a crowded cluster also sets `heartbeat-interval` to 250 ms, and a server gives the leader time to answer after its own pause.
 
-**400 servers were not run again, so the target is not shown.**
+**The target is still missed.** Two later runs of `cluster start --servers 400`, on virtual machines of 32 cores and 64 GiB, ended with "not healthy after 120 s".
+
+| Run | Course | CPU and memory of a server afterwards |
+|---|---|---|
+| `5730f5ab` | All shards served, but 9,236 lacked a replica. The 8 GiB disk filled, which spoils the run. | 6.6% of a core, 148 MB |
+| `19114a57`, with enough disk, on a host that took over a tenth of the CPU time | All shards served, and only 296 lacked a replica. Then 14,919 did, and the leader stopped answering. There were two further elections. | 5.3%, 167 MB, with no core idle |
+
+In both, the most frequent reason for a removal was a slow disk. All 400 servers share one, and each syncs its view at every change, so every removal adds to the cause. That loop is inferred, and was not tested.
 
 **What remains.** A leader that is overloaded for 3 s still makes every server fetch the whole view, in any cluster.
 

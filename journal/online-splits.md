@@ -92,3 +92,17 @@ All are single runs on 12 cores of a machine that other work kept overloaded, so
 | 4, with them | 98; 54 ms | 159; 143 ms |
 
 **That misses the aim of 30 ms.** In the simulation, where code takes no time, no save waits 10 ms. On three servers, the saves above 100 ms came in the first two seconds, and later splits caused at most 61 ms. `-Xlog:deoptimization` shows 117 to 194 deoptimizations in each process, most at the first split, and most in the branches that any first change of an epoch takes. Two were peculiar to splits and on the path of every request: a test for an unsplit map, and the inheritance of a client's history mark. Removing them gave the second row, whose gain is within the noise. The filter by range still deoptimizes the application of records once.
+
+## From 3 to 402 servers
+
+One run, on 67 virtual machines of 4 cores with six servers each, under `fleet` at 5,000 appends/s with 100,000 logs, and 1,000 tabs. The cluster began with 3 servers and 120 shards, and grew to 18, 72 and 402 servers at intervals of 35 and 45 s. No fault was injected. The results of one of the four generators were lost. The other three had no error and no wrong answer, and read back 70,212 logs.
+
+| Servers | Save p50; p99; longest, ms | Shards |
+|---|---|---|
+| 3 | 8.4; 17; 77 | 120 |
+| 18, on the same three machines | 76; 565; 885 | 120 |
+| 72 | 63; 510; 1,393 | 120 |
+| 402, for 40 s | 18; 154; 709 | 120 |
+| 402, for the next 140 s | 10.5; 69; 594 | 12,548 of 15,360 at the end |
+
+No shard split until the moves had ended, 30 to 50 s after the last servers joined, and each later round waited for moves again. The run ended before the last split, so the final balance is unknown. Splits on these machines miss the 30 ms of the target: the median second's longest save was about 110 ms.
