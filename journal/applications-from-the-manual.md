@@ -32,6 +32,12 @@ The manual had two errors: its recipe for removing a tenant lacked a quota of 0,
 
 Of about 21,700 changes to logs that were repeatedly deleted and recreated, 23 appends ended as unknown, although the delete had completed before the call. The manual permits that.
 
+## After the fixes
+
+With the fix of [revocation](revocation-at-a-paused-server.md), the first find repeated in 0 of 7 pauses. With that of [late duplicates](late-duplicate-writes.md), at `19114a57`, the second repeated in 0 of 8 faults and the third in 0 of 6.
+
+Those reproductions may now stop a call at its preliminary read. So a further run made 62,874 short sequences of calls, most of which undo a write at once, under 40 cuts and then pauses and kills. None left a wrong state, and neither did the TypeScript applications beside it, with 243 prefix deletions. The sequences were not run on the unfixed programs.
+
 ## Times
 
 Milliseconds, p50 and p99 of 300 warm requests, in one run on a machine with a load average near 80. The tails say little about the product.
