@@ -52,3 +52,54 @@ The servers committed the offered 180,000 appends/s. The tabs had no error, and 
 | The leader's event loop | 65% | 8% | 27%, of which 14 in collections |
 
 **The machines were busy, and mostly with packets.** Each sent 22,000 a second, or 16 for each append, which with their receipt cost the tunnel 65 µs each and Gemlog 8. A server took 0.44 cores, and its collections 0.6% of the time, with pauses of 24 ms in the median and 97 at p99. Failure detection, with its clock readings and name lookups, took about a third of the event loop's time. The leader suspended a server that had no injected fault every 3 s, and 20% of the shards had a witness in place of a member.
+
+## After the fixes: `19114a57`
+
+These were other machines, and worse ones: the bare save took twice as long, and four times at p99. **The run therefore shows no gain without a fault, and cannot exclude a loss.** The first placement came too late for the Java generators, so the same load was measured 8 minutes after the start, and 2 minutes after a zone's pause. That pause had a third of the load, since two zones cannot carry all of it on these machines.
+
+| Phase | Typical; slowest 1%. Or half; 90%; last | Limit | Ratio | Why the last were last |
+|---|---|---|--:|---|
+| Servers are registered | 3.4; 3.7; 8.5 s | The JVM listens after 2.3; 3.1; 7.9 s | 1.1 | One slow machine had three of the last four |
+| **Shards are placed** | **48 s** | 10 s | 5 | Inferred: the placement waits until no server is slow, and the leader found several slow |
+| A round trip; a sync | | 49; 617 ms. 2.2; 60 ms. | | The tunnel waits for a core |
+| A commit, at the primary | About 90; 600 ms | 51 ms | 1.8 | |
+| A Java client's save | 165; 1,417 ms. The longest took 9.6 s. | The bare save: 120; 1,569 ms. Its longest took 5.3 s. | 1.4 | Waiting for cores. Hosts took 0.5 cores in the median, and up to 2.9. |
+| Its read; its delivery | 198; 1,925 ms. 165; 1,950 ms. | | | |
+| A tab's save | 309; 2,040 ms | 169 ms | 1.8 | |
+| A tab's delivery | 332; 2,015 ms | The same | 2.0 | |
+| Longest Java save in a pause, a crash, a paused machine | 8.8, 5.9, 10 s | 5.3 s | | No different from the time without a fault |
+| A Java client's save, at a third of the load | 39; 315 ms. The longest took 1.5 s. | 31; 1,038 ms | 1.3 | |
+| Last proposal after a pause and a paused machine, at that load | 0.51 and 0.61 s | `failure-timeout`, 0.4 s | 1.5 | Neither was suspended, so the members waited for the timeout |
+| **Saves during a zone's pause of 8 s, at that load** | **1.1; 3.3 s; all of the pause** | 1.6 s for the last | 5 | The servers' loops waited for a core for 55% of the time. There were two elections. |
+| **The same after its return** | **0.3; 2.1; 33 s** | | **20** | Not found. |
+
+No answer was wrong at either load, and 225,000 logs were read back. At the full load, **1.3% of the Java clients' operations failed in the 50 s without a fault**: 420,768, of which 89,000 were rejected appends. Most sampled errors name an overloaded shard. The tabs had none. During the zone's pause, 82% of the Java saves and 62% of the tabs' completed, against 2% before, at three times the load. The cluster recovered by itself, with 23 errors.
+
+| Time of a server's machine | Share |
+|---|--:|
+| The tunnel | 36% |
+| Gemlog, computing | 17% |
+| Gemlog, compiling | 2% |
+| Gemlog, sending and receiving | 5% |
+| Gemlog, polling, waking threads and the rest of the kernel | 6% |
+| Gemlog, submitting writes to the disk | 1% |
+| Taken by the host | 17% |
+| Idle, with a write outstanding | 4% |
+| Idle | 12% |
+
+A server's event loop ran for 23% of the time and waited for a core for 50%. The leader's ran for 63%, as before: its verdicts fell from 42% of that to 15%, and its collections from 14% of the time to 2%, but sending rose to 28%. It suspended a server without an injected fault every 5.5 s, and 23% of the shards were degraded at the end. Besides the zone's, one election occurred under 100,000 tabs, and one in the overload below.
+
+## Raising the load
+
+| Servers | Load | Result |
+|---|---|---|
+| 402, `19114a57` | 400,000 appends/s without reads, and 250,000 tabs | Not carried. The machines had 3% of their time idle, and the bare save took 864 ms in the median. The 57 Java generators that reported had saves of 2.2; 9.8 s, 2.4 million errors and no wrong answer. The tabs' generators had not finished when the run ended. |
+| 48, `451a579e` | The density of 420,000 appends/s and 400,000 tabs on 400 servers | No error. Java saves took 91; 393 ms, and the tabs' 166; 819. One of ten Java generators missed its start. |
+| 48, `451a579e` | The density of 1 million appends/s and 1 million tabs | Not carried, by the servers or by the generators. Java saves took 541 ms; 8.7 s, with 272,429 errors, and the tabs' 3; 42 s. Gateways refused presence at half of `http-buffer-size`, so 5,740 tabs ended without their room's latest values. No entry was wrong. |
+
+## What stands in the way
+
+1. **Packets.** The tunnel takes more of a machine than Gemlog, so these machines cannot show the target's load. Gemlog's part is their number: 16 to 20 for each append with its reads, since traffic between 400 servers and 470 clients hardly batches.
+2. **Failure detection grows with noise.** Late peers are probed four times as often, and witnesses add peers. A machine sent 2,900 heartbeats a second, where ten peers a server need 300, and 5,400 after the zone's pause. That work makes more peers late.
+3. **Every server and gateway receives every change of the view.** A zone is 6.5 million changes, and 1.6 s at the leader's pace.
+4. **Presence on a gateway** holds the states of every room that one of its tabs is in. Among 400 gateways, few tabs share a room, so that memory grows with tabs times their rooms' sizes.

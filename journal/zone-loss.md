@@ -22,6 +22,15 @@ The simulator had never shown it, since it charges no time by default. With 135 
 
 In the simulator, the first two changes together removed the zone from all 5,400 shards in under 0.4 s and without an election, against 1.0 to 1.2 s and one election. The changes were not measured apart.
 
+On real machines the leader now survives, or nearly, and the cluster recovers by itself. **The target of 500 ms is still missed by far.** Neither run repeats the first one's load.
+
+| 402 servers | Elections | Saves during the pause: p50; p99 | Longest save |
+|---|--:|---|--:|
+| Six on each machine, 5,000 appends/s and 4,000 tabs | 0 | 1.0; 5.3 s | 32 s |
+| Three on each, 50,000 appends/s and 30,000 tabs | 2 | 1.1; 5.9 s | 35 s |
+
+The servers are now the limit. Their machines had under 5% of their time idle in the median, while they applied the changes, connected to witnesses and probed late peers. In both runs a few saves waited for about 30 s, until 25 s after the zone's return. That cause was not found.
+
 ## What failed
 
 - **A narrower search for spare servers.** A server had logged the status of 57 peers in the median, where placement gives it 10, and each failed peer adds two to the search. Adding one instead changed nothing in the simulator: both had 22 peers, because a witness is a peer of the primary but not of the backup. It was not kept.
