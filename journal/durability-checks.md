@@ -67,3 +67,7 @@ Each was compiled into a copy of the classes, and run on seeds 0 to 299.
 | Only reliable servers become witnesses | 0 | `WitnessScenarioTest`, written for it |
 
 The dropped tail is the release's own fault, and needs a replica that stops before it has synced a commit. The fault that strands a shard now stops that replica at an acknowledgment, which raised 0 seeds to 2.
+
+## A witness of the other half of a split
+
+Seed 819 reported that a witness lacked an acknowledged append. The audit was wrong. The append had committed on three other servers before that witness was appointed, and only its retry was answered afterwards. The same server was also a witness of the shard's other half, which inherited the record from before the split, and the audit took that sync for a copy of the first half. It now ignores a sync as a witness if the server got the record only in another shard's stream.

@@ -12,6 +12,8 @@ import io.gemlog.protocol.cluster.Witness;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedNetwork;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -49,6 +51,13 @@ final class SyncedCopies {
   private static final class SentAppend {
     final LogName name;
     final Copies current = new Copies(new TreeSet<>(), new HashSet<>());
+
+    /**
+     * Whether each receiver got it only in the stream of another shard. Both halves of a split
+     * inherit the uncommitted records, and the other half's witness need not keep this one.
+     */
+    final Map<SimulatedMachine, Boolean> isForeignByReceiver = new HashMap<>();
+
     @Nullable Copies atResult;
 
     SentAppend(LogName name) {
@@ -80,6 +89,9 @@ final class SyncedCopies {
       SentAppend append = appendsByTag.get(tag);
       if (append != null) {
         append.current.serverIds.add(server.getId());
+        if (append.isForeignByReceiver.getOrDefault(server.getMachine(), false)) {
+          continue;
+        }
         view.getShard(append.name).witnesses().stream()
             .filter(witness -> Partitions.isSameServer(witness.member().serverId(), server.getId()))
             .forEach(append.current.witnesses::add);
@@ -95,6 +107,15 @@ final class SyncedCopies {
         appendsByRequest.put(
             new Request(source, write.requestId()),
             appendsByTag.computeIfAbsent(tag, _ -> new SentAppend(write.name())));
+      }
+    } else if (message instanceof Replicate replicate
+        && replicate.record().change() instanceof LogChange.Append change) {
+      boolean isForeign = view.getShardMap().getShard(change.name()) != replicate.shard();
+      for (long tag : Append.findTags(change.entries().encoded())) {
+        SentAppend append = appendsByTag.get(tag);
+        if (append != null) {
+          append.isForeignByReceiver.merge(target, isForeign, Boolean::logicalAnd);
+        }
       }
     } else if (message instanceof WriteResult result) {
       SentAppend append = appendsByRequest.get(new Request(target, result.requestId()));
