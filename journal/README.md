@@ -60,6 +60,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Failover drills](failover-drills.md)
 - [Compiling a failover's code early](early-compilation.md)
 - [Suspensions near saturation](suspensions-near-saturation.md)
+- [Suspensions and hedges on noisy machines](suspensions-on-noisy-machines.md)
 - [Saves, reads and subscriptions directly after a failover](catch-up-after-a-failover.md)
 - [Slowness is judged at the leader](slowness-at-the-leader.md)
 - [Failover at peak load](failover-at-peak-load.md)
