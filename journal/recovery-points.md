@@ -30,7 +30,7 @@ The wrong assumption was that a commit position identifies a state. A transfer o
 
 The second design is shorter. The chosen replica, as it is, defines the shard: it moves to a position that no record has, and a target that is not at that position copies from scratch. The hand-off and its special cases are gone. Applying a trim now also skips entries that the replica never received.
 
-The cost is a whole copy for each target, and that a target drops data while the shard has one member. So targets drop one at a time, and only while the primary is healthy.
+The cost is a whole copy for each target, and that a target drops data while the shard has one member. So targets drop one at a time, and only while the primary is healthy. With partitions, that order could deadlock, as one simulator seed in 2,000 showed: the first target was another partition of the sole member's server, which joins only after a handoff, and the others waited for it. They now skip it.
 
 Dropping every replica beyond the sealed end was the first plan. A replica that has *committed* beyond it may hold the only copy of acknowledged entries, so it stays out and the status asks for another salvage. For the same reason a salvage is refused while a member with a trusted disk is silent.
 

@@ -2,11 +2,13 @@ package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.storage.ShardStorage;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -97,9 +99,20 @@ record Retention(ReplicationContext context, Replica replica) {
     }
     // One running learner at a time, so that a sole member is not left as the only copy.
     return configuration.members().size() > 1
-        || configuration.getLearners().stream()
-            .takeWhile(learnerId -> learnerId != serverId)
+        || listPrecedingLearners(configuration, serverId).stream()
             .map(context.peers()::findLatestPeer)
             .noneMatch(peer -> peer != null && peer.getStatus() == PeerStatus.HEALTHY);
+  }
+
+  /**
+   * Returns the learners that join before {@code serverId}. A sibling of the primary is not one: it
+   * has the same disk, and joins only after a handoff to another learner.
+   */
+  static List<Integer> listPrecedingLearners(ShardConfiguration configuration, int serverId) {
+    int primaryId = configuration.getPrimary().serverId();
+    return configuration.getLearners().stream()
+        .takeWhile(learnerId -> learnerId != serverId)
+        .filter(learnerId -> !Partitions.areSiblings(learnerId, primaryId))
+        .toList();
   }
 }
