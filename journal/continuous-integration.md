@@ -24,6 +24,10 @@ ESLint's pattern named a directory that no longer existed, so it had checked not
 
 The simulator's 2,000 seeds took all cores while the tests of real processes ran. The simulations now have a Maven process of their own at `nice 19`, as do lint and the model. Only the build precedes the other steps.
 
+One run on 32 cores, beside other load, took 740 s instead of 932 s, with at most 47 GiB of anonymous memory. The simulations ended last, after 710 s. The web tests took 404 s, and the other tests of Maven 524 s.
+
+The seeds take 3.5 CPU seconds each, with a flat profile, and so about half of the run's CPU time. The tests of `tools/cli` take 3,000 CPU seconds, of which each start of a server takes three to four. That alone is over six minutes of eight cores, so the aim of ten minutes for `./mvnw verify` there was not pursued further.
+
 ## What failed
 
 - **The parallel collector for the simulations.** Each JVM grew towards a quarter of the machine's memory, and several exhausted it.
