@@ -95,6 +95,7 @@ One entry for each design decision, with the options, their measurements and the
 ## Speed
 
 - [Baseline](baseline.md)
+- [Figures of earlier builds](earlier-figures.md)
 - [A fair comparison with BookKeeper](peer-comparison.md)
 - [The load generator and its checker](benchmark-method.md)
 - [Tails of the other workloads](breadth-workloads.md)

@@ -27,7 +27,7 @@ A merge pauses 2 ms per 256 KiB and during flushes, and a deletion frees 4 MiB p
 | 300,000 | 103 ms (73 and 118) | 10.6 ms |
 | 400,000 | 5,145 ms (553 and 3,654) | 1,090 ms; 12 to 29 ms in 20 of the 36 seconds |
 
-**The cost.** Above about 150,000 appends/s per server, paced merges get less time than they need, and runs accumulate. That is right for a peak, and cannot last: at 64 unmerged runs the pauses stop, and the disk carries four passes again. With 256 MiB memtables that takes about three minutes at 300,000/s. A short benchmark therefore shows more than a server sustains, and `docs/performance.md` also has a run of ten minutes.
+**The cost.** Above about 150,000 appends/s per server, paced merges get less time than they need, and runs accumulate. That is right for a peak, and cannot last: at 64 unmerged runs the pauses stop, and the disk carries four passes again. With 256 MiB memtables that takes about three minutes at 300,000/s. A short benchmark therefore shows more than a server sustains, so there was also [a run of ten minutes](earlier-figures.md#ten-minutes-with-trimming).
 
 ## What ten minutes with trimming found
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Nothing had run on more than six servers. The design claims that failure work grows with shards, and that a server's idle cost is independent of the fleet. We ran 48, 400 and 1,000 server processes on separate virtual machines to find what the claims had missed. `docs/performance.md` has the machines and the final figures. Every comparison below is one run against one run, on noisy machines.
+Nothing had run on more than six servers. The design claims that failure work grows with shards, and that a server's idle cost is independent of the fleet. We ran 48, 400 and 1,000 server processes on separate virtual machines to find what the claims had missed. [Earlier figures](earlier-figures.md#scale) has the machines and the results. Every comparison below is one run against one run, on noisy machines.
 
 The simulator came last (`simulate fleet 1000`, 4.5 minutes on one core). It charges no time for computation, and most faults below were CPU time, so it found none of them. It confirmed that heartbeats, the bytes of a failover and its duration do not grow, and that formation takes exactly the controller's pace: shards x servers x 250 ns.
 

@@ -27,7 +27,7 @@ The host delayed the first two runs most. A collection takes about 4 to 8 ms at 
 
 A pre-touched heap would cost every idle server 4 GiB, and seconds at each start. Instead the young generation is 40% of a heap that starts at 128 MiB and grows while collections take over 1% of the time. `HeapPrefaulter` already follows its growth. At 3,000 appends/s on six servers, the heaps stayed at 132 MiB. At the full rate, a first version with lower free ratios reached 1.1 to 2.4 GiB within 30 s, with pauses of up to 107 ms while it grew.
 
-[Performance](../docs/performance.md#against-020) has the result against 0.2.0, which includes the other changes of 0.3.0.
+[Earlier figures](earlier-figures.md#against-020) has the result against 0.2.0, which includes the other changes of 0.3.0.
 
 **The traps are a trade-off.** With a crash under `append-only` at 100,000/s, in alternating runs of the same build:
 

@@ -26,7 +26,7 @@ The 250 core conformance tests passed on their first run. The problems were outs
 
 ## Appends
 
-[performance.md](../docs/performance.md#http) has the final figures. The target allows 60 microseconds of CPU per append. Profiles on an 8-vCPU VM, with the clients on loopback, gave this roofline:
+[Earlier figures](earlier-figures.md#http) has the final figures. The target allows 60 microseconds of CPU per append. Profiles on an 8-vCPU VM, with the clients on loopback, gave this roofline:
 
 | Microseconds per append | HTTP/1.1 | HTTP/2, 30 connections |
 |---|---|---|

@@ -33,7 +33,7 @@ All editors count the same bytes, so all would compact at once. The author of th
 
 ## Failover under load
 
-The first measurement of a fault of the editor's own server used three idle servers, on a machine that other work kept at a load average of 28 to 96. The medians of ten runs were 39 ms for SIGTERM (27 to 92), 87 ms for SIGKILL (50 to 126) and 418 ms for SIGSTOP (393 to 460). The longest wait before a fault was 5 to 77 ms, and a new provider loaded a trace in at most 1.9 s. The target applies to six servers of two cores at the full `gemline` rate, so the benchmark was [repeated there](../docs/performance.md#a-yjs-editors-own-server). Each cell lists the runs in order, in ms.
+The first measurement of a fault of the editor's own server used three idle servers, on a machine that other work kept at a load average of 28 to 96. The medians of ten runs were 39 ms for SIGTERM (27 to 92), 87 ms for SIGKILL (50 to 126) and 418 ms for SIGSTOP (393 to 460). The longest wait before a fault was 5 to 77 ms, and a new provider loaded a trace in at most 1.9 s. The target applies to six servers of two cores at the full `gemline` rate, so the benchmark was [repeated there](earlier-figures.md#a-yjs-editors-own-server). Each cell lists the runs in order, in ms.
 
 | Signal | Tab, in the 1.5 s before | Tab, during the fault | Java clients' longest save | Tab, without load |
 |---|---|---|---|---|
