@@ -6,6 +6,8 @@ Every run was open loop through the public client, with three copies, `fsync` an
 
 **A correction.** `bench failure` pins servers only with `--set cluster.coresPerServer`. The failure commands of the first section are recorded without it, so their servers may have had more than two cores.
 
+**`append-only` on `4cc2db7`** was measured for the targets of 0.3.0, on three servers of two cores and 32 idle AMD EPYC vCPUs: 119,000 to 200,000 appends/s at a p99 of 10 ms, and a peak of 321,000 to 378,000. BookKeeper had 77,000 and 213,000. That is well below the figures of `1852fab` on this page.
+
 ## Against 0.2.0
 
 0.2.0 (`4cc2db7`) alternated with 0.3.0 (`517918b8`) on a VM with 32 AMD EPYC vCPUs, three runs each, with default settings and servers of two cores. The two pauses ran side by side on 16 cores each. A sync took 0.13 to 0.34 ms. The host delayed the first run of 0.2.0 by 8% of its CPU time, and no other by over 1%. No run had a wrong answer, a failed save in a pause, or an acknowledgment on fewer than three copies. Times are in ms.
