@@ -39,6 +39,7 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>*.md</include>
+        <include>benchmarks/load/src/main/resources/io/gemlog/bench/workload/defaults.properties</include>
         <include>examples/**</include>
         <include>journal/**</include>
         <include>testing/model/*.md</include>
