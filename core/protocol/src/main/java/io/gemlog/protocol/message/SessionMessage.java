@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Messages that every kind of connection uses: the handshake, liveness and the cluster view. */
 public sealed interface SessionMessage extends Message {
   /** The version of this build's messages and stored encodings. All nodes must have the same. */
-  int PROTOCOL_VERSION = 3;
+  int PROTOCOL_VERSION = 4;
 
   /** The earliest version of a client that a node serves. */
   int MIN_CLIENT_PROTOCOL_VERSION = 2;

@@ -31,9 +31,9 @@ import org.slf4j.LoggerFactory;
 final class LogStore implements RaftStore {
   private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
   private static final String FILE_NAME = "raft.log";
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
-  /** Releases 0.1.0 and 0.2.0 wrote this version, which has the same layout. */
+  /** Every version from this one has the same layout. */
   private static final int OLDEST_FORMAT_VERSION = 1;
 
   private enum RecordType {
@@ -181,7 +181,7 @@ final class LogStore implements RaftStore {
 
   private void readHeader(ByteReader reader) throws IOException {
     int version = reader.readInt();
-    if (version != OLDEST_FORMAT_VERSION) {
+    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
       checkHeaderField("formatVersion", version, FORMAT_VERSION);
     }
     checkHeaderField("clusterId", reader.readString(), clusterId);

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 
 /** What a data directory belongs to. Only an upgrade of the format rewrites it. */
 public record Identity(String clusterId, int serverId, long diskId, NameHasher hasher) {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
   private static final int OLDEST_FORMAT_VERSION = 1;
 
   static Identity create(Settings settings, RandomGenerator random) {
