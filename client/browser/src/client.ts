@@ -46,7 +46,8 @@ import {
   createSnapshotRequest,
   encodeSnapshot,
   parseSnapshot,
-  parseSnapshotList,
+  parseSnapshotCatalog,
+  type SnapshotCatalog,
 } from "./snapshots.js";
 import { StatusTracker } from "./status-tracker.js";
 import { TenantAdmin } from "./tenants.js";
@@ -80,7 +81,8 @@ import type {
 
 const DEFAULT_MAX_QUEUED_BYTES = 32 << 20;
 const DEFAULT_MAX_QUEUED_REQUESTS = 100_000;
-const MAX_SUBSCRIPTIONS = 1000;
+/** A Yjs provider takes up to three: its log, its presence and the awareness log. */
+const MAX_SUBSCRIPTIONS = 1500;
 const REQUEST_OPTIONS = ["signal", "createdAfter", "writerEpoch"];
 const SNAPSHOT_OPTIONS = [...REQUEST_OPTIONS, "name", "at"];
 const READ_OPTIONS = [
@@ -394,11 +396,19 @@ export class GemlogClient {
     options?: RequestOptions,
   ): Promise<SnapshotInfo[]> {
     checkOptions("listSnapshots", options, REQUEST_OPTIONS);
+    return (await this.getSnapshotCatalog(log, options))?.snapshots ?? [];
+  }
+
+  /** @internal Returns undefined if `log` is absent. */
+  async getSnapshotCatalog(
+    log: string,
+    options?: RequestOptions,
+  ): Promise<SnapshotCatalog | undefined> {
     const response = await this.sendReadIfPresent(
       createSnapshotListRequest(log, options?.createdAfter),
       options,
     );
-    return response ? parseSnapshotList(response) : [];
+    return response && parseSnapshotCatalog(response);
   }
 
   /** Removes a snapshot, if it exists. A repeated attempt never removes one at another position. */

@@ -9,6 +9,7 @@ import {
   formatWriterEpoch,
   MAX_BODY_BYTES,
   parseCreatedAfter,
+  parseFirstRetained,
   parseOffset,
   toBytes,
   type HttpRequest,
@@ -114,11 +115,26 @@ export function createSnapshotListRequest(
   };
 }
 
-export function parseSnapshotList({ body }: HttpResponse): SnapshotInfo[] {
-  const rows = JSON.parse(decodeText(body)) as (Omit<SnapshotInfo, "cursor"> & {
-    offset: string;
-  })[];
-  return rows.map(({ offset, ...info }) => ({ ...info, cursor: offset }));
+/** A log's snapshots and the start of its entries, at one instant. */
+export interface SnapshotCatalog {
+  snapshots: SnapshotInfo[];
+  firstEntryNumber: number;
+  /** Whether content precedes `firstEntryNumber`. Releases up to 0.3.0 did not record that. */
+  logStart: "start" | "trimmed" | "unknown";
+}
+
+export function parseSnapshotCatalog(response: HttpResponse): SnapshotCatalog {
+  const rows = JSON.parse(decodeText(response.body)) as (Omit<
+    SnapshotInfo,
+    "cursor"
+  > & { offset: string })[];
+  const logStart = response.headers["gemlog-log-start"];
+  return {
+    snapshots: rows.map(({ offset, ...info }) => ({ ...info, cursor: offset })),
+    firstEntryNumber: parseFirstRetained(response),
+    logStart:
+      logStart === "start" || logStart === "trimmed" ? logStart : "unknown",
+  };
 }
 
 export function createRetentionRequest(

@@ -5,6 +5,9 @@ const MAX_BACKOFF_MILLIS = 2000;
 /** The time in which the other servers complete a failover, and the saves that waited for it. */
 const FAILOVER_MILLIS = 150;
 
+/** Node.js warns of a leak when a signal has more than ten listeners, so each gets only one. */
+const abortListeners = new WeakMap<AbortSignal, Set<() => void>>();
+
 /** Runs `listener` when `signal` aborts, or now if it has. The result removes the listener. */
 export function addAbortListener(
   signal: AbortSignal,
@@ -13,9 +16,30 @@ export function addAbortListener(
   const notifyListener = () => listener(toError(signal.reason));
   if (signal.aborted) {
     notifyListener();
+    return () => undefined;
   }
-  signal.addEventListener("abort", notifyListener);
-  return () => signal.removeEventListener("abort", notifyListener);
+  const listeners = abortListeners.get(signal) ?? createListenerSet(signal);
+  listeners.add(notifyListener);
+  return () => void listeners.delete(notifyListener);
+}
+
+function createListenerSet(signal: AbortSignal): Set<() => void> {
+  const listeners = new Set<() => void>();
+  abortListeners.set(signal, listeners);
+  signal.addEventListener("abort", () => {
+    for (const listener of listeners) {
+      try {
+        listener();
+      } catch (error) {
+        // As with separate listeners, the others still run.
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
+    listeners.clear();
+  });
+  return listeners;
 }
 
 /** Settles like `promise`, or rejects with the reason of `signal`. */
