@@ -57,7 +57,7 @@ groups:
         expr: max(gemlog_unconfirmed_clock_step_seconds) > 0
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "Logs expire {{ $value }} s late, until the time is confirmed" }
+        annotations: { summary: "The clocks differ by {{ $value }} s from the stored time" }
       - alert: GemlogSlowDisk
         expr: gemlog_quarantined == 1
         for: 5m

@@ -11,6 +11,7 @@ import io.gemlog.protocol.tenant.TenantRules;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.Replicator;
 import io.gemlog.replication.ServerMetrics;
+import io.gemlog.replication.control.ClusterClock;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.Handshake;
 import io.gemlog.replication.control.Registration;
@@ -171,14 +172,8 @@ public final class DataServer implements Node {
     return replicator != null && replicator.isReady();
   }
 
-  /** Returns the time of the cluster's clock. Only the event loop may call this. */
-  public long getClusterClockMillis() {
-    return controllers.getClock().getMillis();
-  }
-
-  /** Returns whether enough nodes agree on that time. Only the event loop may call this. */
-  public boolean isClusterClockConfirmed() {
-    return controllers.getClock().isConfirmed();
+  public ClusterClock getClock() {
+    return controllers.getClock();
   }
 
   /** Returns the current measurements. Only the event loop may call this. */

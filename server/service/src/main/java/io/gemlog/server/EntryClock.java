@@ -40,7 +40,7 @@ final class EntryClock {
 
   /** Reads the clock for the next append, and returns whether that depends on its log. */
   boolean readClock() {
-    clockMillis = clock.getMillis();
+    clockMillis = clock.getLatestMillis();
     return isShardAhead();
   }
 

@@ -34,7 +34,7 @@ public enum Metric {
   ERASURE_LAG_SECONDS("Time since the start of the last completed erasure, or of the process."),
   LOG_INDEX_BYTES("Memory that the log replicas take while they are idle."),
   LOG_INDEX_LIMIT_BYTES("The setting log-index-size, at which the server creates no further log."),
-  UNCONFIRMED_CLOCK_STEP_SECONDS("Delay of the expiry of logs, until `admin confirm-time`."),
+  UNCONFIRMED_CLOCK_STEP_SECONDS("Step of the clocks that awaits `admin confirm-time`."),
   TENANT_REFUSALS_TOTAL("Writes refused for a quota, or because their prefix is being deleted."),
   READ_BYTES_TOTAL("Bytes in the answers to reads, with 32 more for each entry."),
   DELIVERED_BYTES_TOTAL("Bytes sent to subscribers, with 32 more for each entry."),

@@ -108,7 +108,7 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
   private void authenticateClient(Hello hello, NodeCredentials credentials) {
     TokenVerifier verifier = credentials.getTokenVerifier();
     try {
-      AccessToken token = verifier.verifyToken(hello.token(), credentials.getClockMillis());
+      AccessToken token = verifier.verifyToken(hello.token(), credentials.getTokenClockMillis());
       authorization = new Authorization(hello.token(), token, verifier);
       admit(RequestAuthorizer.bindClientId(hello, token));
     } catch (InvalidTokenException e) {
@@ -212,7 +212,7 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
       return;
     }
     TokenVerifier verifier = credentials.getTokenVerifier();
-    long nowMillis = credentials.getClockMillis();
+    long nowMillis = credentials.getTokenClockMillis();
     AccessToken token = authorization.token();
     try {
       if (token.isExpired(nowMillis) || !verifier.equals(authorization.verifier())) {

@@ -47,6 +47,7 @@ public final class NodeCredentials implements AutoCloseable {
   private final Reloadable<TokenKeys> tokenKeys;
   private final ScheduledExecutorService reloader;
   private volatile LongSupplier clock = System::currentTimeMillis;
+  private volatile LongSupplier tokenClock = System::currentTimeMillis;
   private volatile boolean clockConfirmed = true;
   private volatile Supplier<@Nullable TenantRules> rules = () -> TenantRules.EMPTY;
   private volatile BooleanSupplier rulesUnconfirmed = () -> false;
@@ -151,8 +152,8 @@ public final class NodeCredentials implements AutoCloseable {
   }
 
   /**
-   * Returns the Unix time by which tokens and other nodes' certificates expire. It is the local
-   * wall clock until the first call of {@link #setClockMillis}.
+   * Returns the Unix time by which other nodes' certificates expire. It is the local wall clock
+   * until the first call of {@link #setClockMillis}.
    */
   public long getClockMillis() {
     return clock.getAsLong();
@@ -164,7 +165,17 @@ public final class NodeCredentials implements AutoCloseable {
     clock = () -> clockMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
-  /** Sets whether other nodes agree with {@link #getClockMillis}. It is initially true. */
+  /** Returns the Unix time by which tokens expire, which is the later one in doubt. */
+  public long getTokenClockMillis() {
+    return tokenClock.getAsLong();
+  }
+
+  /** Replaces the local wall clock in {@link #getTokenClockMillis}. Any thread calls it. */
+  public void setTokenClock(LongSupplier source) {
+    tokenClock = source;
+  }
+
+  /** Sets whether other nodes agree with {@link #getTokenClockMillis}. It is initially true. */
   public void setClockConfirmed(boolean confirmed) {
     clockConfirmed = confirmed;
   }

@@ -20,7 +20,7 @@ final class PresentedToken {
   PresentedToken(NodeCredentials credentials, String text) throws InvalidTokenException {
     this.credentials = credentials;
     this.text = text;
-    this.requestMillis = credentials.getClockMillis();
+    this.requestMillis = credentials.getTokenClockMillis();
     this.verifier = credentials.getTokenVerifier();
     this.claims = verifier.verifyToken(text, requestMillis);
     if (verifier.isLoading()) {
@@ -34,7 +34,7 @@ final class PresentedToken {
 
   long getRemainingNanos() {
     return TimeUnit.MILLISECONDS.toNanos(
-        claims.getExpiry().toEpochMilli() - credentials.getClockMillis());
+        claims.getExpiry().toEpochMilli() - credentials.getTokenClockMillis());
   }
 
   boolean mayLackRevocations() {

@@ -13,10 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The Unix time by which logs and sessions expire: the median of the wall clocks of this server,
- * its peers and the controllers. One wrong clock among three or more has no effect. Of two middle
- * values the earlier counts, so one wrong clock among two can only delay an expiry. Owned by the
- * loop. See journal/cluster-clock.md.
+ * The cluster's Unix time: the median of the wall clocks of this server, its peers and the
+ * controllers. One wrong clock among three or more has no effect. Where the time is in doubt, each
+ * use takes its safe bound: deletions {@link #getDeletionMillis}, and timestamps and tokens {@link
+ * #getLatestMillis}. Owned by the loop. See journal/cluster-clock.md and journal/time-bounds.md.
  */
 public final class ClusterClock {
   public static final long READING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -43,13 +43,23 @@ public final class ClusterClock {
   /** The latest offset that most expected clocks have reached, or else all that were ever read. */
   private long majorityOffsetMillis = Long.MAX_VALUE;
 
-  private final TimeLimit limit = new TimeLimit();
+  private TimeLimit limit = new TimeLimit();
+  private TimeFloor floor = new TimeFloor();
+  private long storedMillis;
+
+  /** The offset of {@link #getLatestMillis} from the monotonic clock. */
+  private volatile long latestOffsetMillis;
+
+  /** By how much the {@link #floor} exceeds the wall clocks. */
+  private long floorLeadMillis;
+
   private boolean skewed;
 
   public ClusterClock(EventLoop loop) {
     this.loop = loop;
     long nowMillis = getMonotonicMillis();
     this.median = new Reading(loop.getClockMillis() - nowMillis, nowMillis);
+    this.latestOffsetMillis = median.offsetMillis();
   }
 
   /**
@@ -69,6 +79,7 @@ public final class ClusterClock {
     median = new Reading(offsets[(offsets.length - 1) / 2], nowMillis);
     warnOfSkew(localOffsetMillis - median.offsetMillis(), offsets.length);
     updateUpperBounds();
+    updateLatestTime();
   }
 
   /** Sets the nodes that still count while they are silent, so that no minority advances time. */
@@ -89,6 +100,27 @@ public final class ClusterClock {
     }
   }
 
+  /**
+   * Silent nodes count with their last readings, so an isolated server does not fall back on its
+   * own clock. Call it at least once per {@link #READING_INTERVAL_NANOS}.
+   */
+  void updateLatestTime() {
+    long nowMillis = getMonotonicMillis();
+    floor.raiseFloor(getDeletionMillis(), nowMillis);
+    long[] offsets = sortOffsets(readings.values().stream());
+    long earlierMillis = offsets[(offsets.length - 1) / 2];
+    long laterMillis = offsets[offsets.length / 2];
+    // Of two middle values the later counts, unless the floor corroborates only the earlier.
+    long plausibleMillis = floor.getOffsetMillis() + TimeLimit.MAX_STEP_MILLIS;
+    long wallOffsetMillis =
+        earlierMillis <= plausibleMillis && laterMillis > plausibleMillis
+            ? earlierMillis
+            : laterMillis;
+    floor.slewToward(wallOffsetMillis, nowMillis);
+    latestOffsetMillis = Math.max(wallOffsetMillis, floor.getOffsetMillis());
+    floorLeadMillis = latestOffsetMillis - wallOffsetMillis;
+  }
+
   /** Returns the offsets of {@code others} and of the local clock, in ascending order. */
   private long[] sortOffsets(Stream<Reading> others) {
     return LongStream.concat(
@@ -98,7 +130,22 @@ public final class ClusterClock {
         .toArray();
   }
 
-  /** Returns the time in Unix milliseconds, which may jump. */
+  /**
+   * Returns the time for timestamps and for the expiry of tokens, which does not follow wall clocks
+   * that fall behind. Any thread may call this.
+   */
+  public long getLatestMillis() {
+    long localMillis = loop.getClockMillis();
+    long latestMillis = getMonotonicMillis() + latestOffsetMillis;
+    return Math.abs(localMillis - latestMillis) <= TOLERANCE_MILLIS ? localMillis : latestMillis;
+  }
+
+  /** Returns whether {@link #getLatestMillis} is far ahead of most wall clocks. */
+  public boolean hasSteppedBack() {
+    return floorLeadMillis > TimeLimit.MAX_STEP_MILLIS;
+  }
+
+  /** Returns the time that dates client sessions. It may jump, and is the earlier in doubt. */
   public long getMillis() {
     return getBoundedMillis(lastKnownOffsetMillis);
   }
@@ -108,16 +155,29 @@ public final class ClusterClock {
     return limit.limitTime(getMajorityMillis(), getMonotonicMillis());
   }
 
-  /** Returns by how much the expiry of logs is late, until an operator confirms the time. */
+  /** Returns the size of a step of the wall clocks, either way, that an operator must confirm. */
   public long getUnconfirmedStepMillis() {
+    if (hasSteppedBack()) {
+      return floorLeadMillis;
+    }
     long wallMillis = getMajorityMillis();
     long deletionMillis = limit.limitTime(wallMillis, getMonotonicMillis());
     return deletionMillis == 0 ? 0 : wallMillis - deletionMillis;
   }
 
-  /** Notes a time that the controllers have stored, or 0. */
+  /** Notes the time that the controllers have stored, or 0. Only an operator lowers it. */
   void setReachedTime(long timeMillis) {
+    if (timeMillis == storedMillis) {
+      return;
+    }
+    if (timeMillis < storedMillis) {
+      limit = new TimeLimit();
+      floor = new TimeFloor();
+    }
+    storedMillis = timeMillis;
     limit.raiseLimit(timeMillis, getMonotonicMillis());
+    floor.raiseFloor(timeMillis, getMonotonicMillis());
+    updateLatestTime();
   }
 
   /** Like {@link #getMillis}, but a clock that was never read counts as the earliest. */

@@ -26,6 +26,7 @@ final class TimeRecorder {
   }
 
   void recordTime() {
+    clock.updateLatestTime();
     long storedMillis = view.getMetadata().reachedTimeMillis();
     if (!clock.isConfirmed()) {
       return;
@@ -37,8 +38,12 @@ final class TimeRecorder {
     long stepMillis = clock.getUnconfirmedStepMillis();
     if (stepMillis > 0 && !stepLogged && controllers.hasLeader()) {
       LOGGER.warn(
-          "The clocks have advanced by stepMillis={} that no server has observed. Logs expire that"
-              + " much later until `gemlog admin confirm-time`",
+          clock.hasSteppedBack()
+              ? "The clocks are behind the stored time by stepMillis={}. Timestamps and tokens"
+                  + " follow the stored time until the clocks are corrected, or until `gemlog admin"
+                  + " confirm-time`"
+              : "The clocks have advanced by stepMillis={} that no server has observed. Logs expire"
+                  + " that much later until `gemlog admin confirm-time`",
           stepMillis);
     }
     stepLogged = stepMillis > 0 && controllers.hasLeader();

@@ -62,7 +62,7 @@ final class AdminStatusCommand extends Subcommand {
       }
       if (report.unconfirmedClockStepSeconds() > 0) {
         streams.printLine(
-            "Logs expire %d s late, after a step of the clocks or an outage. If the time is right: gemlog admin confirm-time"
+            "The clocks differ by %d s from the stored time, after a step or an outage. If the time is right: gemlog admin confirm-time"
                 .formatted(report.unconfirmedClockStepSeconds()));
       }
       if (report.sealedShardCount() > 0) {

@@ -10,6 +10,7 @@ import io.gemlog.http.HttpGateway;
 import io.gemlog.http.operations.ControllerEndpoint;
 import io.gemlog.http.operations.Measurements;
 import io.gemlog.http.transport.HttpListener;
+import io.gemlog.replication.control.ClusterClock;
 import io.gemlog.replication.control.MigrationGate;
 import io.gemlog.runtime.DnsCache;
 import io.gemlog.runtime.LocalDisk;
@@ -229,12 +230,14 @@ final class NodeProcess {
       credentials.setRuleSource(node::findTenantRules, node::mayLackRevocations);
     }
     if (node instanceof DataServer server && credentials != null) {
+      ClusterClock clock = server.getClock();
+      credentials.setTokenClock(clock::getLatestMillis);
       credentials.setClockConfirmed(false);
       runtime.scheduleRepeatedly(
           CLOCK_UPDATE_INTERVAL.toNanos(),
           () -> {
-            credentials.setClockMillis(server.getClusterClockMillis());
-            credentials.setClockConfirmed(server.isClusterClockConfirmed());
+            credentials.setClockMillis(clock.getMillis());
+            credentials.setClockConfirmed(clock.isConfirmed() && !clock.hasSteppedBack());
           });
     }
     return node;
