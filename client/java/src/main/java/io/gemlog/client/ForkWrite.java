@@ -12,6 +12,7 @@ import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
@@ -93,7 +94,7 @@ final class ForkWrite {
   }
 
   private void readSource() {
-    continueAfter(client.getState(request.source(), ForkProperties.INHERITED_KEYS), this::planCopy);
+    continueAfter(client.getState(request.source(), LogStart.ALL_KEYS), this::planCopy);
   }
 
   private void planCopy(LogState state) {
@@ -115,9 +116,15 @@ final class ForkWrite {
     if (endNumber < copiedNumber) {
       throw createRemoval(state);
     }
+    var catalog = new SnapshotCatalog(state.properties());
     needsSnapshot =
-        copiedNumber > state.createdAfter()
-            && !state.properties().getValue(SnapshotCatalog.SNAPSHOTTED).isEmpty();
+        switch (LogStart.of(state)) {
+          case START -> false;
+          case TRIMMED -> catalog.isSnapshotted();
+          case UNKNOWN ->
+              catalog.listUnnamedRows().stream()
+                  .anyMatch(row -> row.info().reachesEntry(state.firstEntryNumber()));
+        };
     addToChecksum(state.firstEntryNumber());
     if (needsSnapshot) {
       continueAfter(findSnapshot(), info -> copyNextPage()); // Fails before it uses the target.
@@ -220,7 +227,11 @@ final class ForkWrite {
 
   /** An expiry of the fork's own replaces both kinds of the source's. */
   private LogProperties getProperties() {
-    LogProperties inherited = source.properties();
+    LogProperties inherited =
+        source
+            .properties()
+            .selectKeys(ForkProperties.INHERITED_KEYS)
+            .merge(LogStart.of(source).toUpdate(source.firstEntryNumber()));
     List<String> expiryKeys =
         List.of(LifecycleProperties.TTL_SECONDS, LifecycleProperties.EXPIRES_AT_MILLIS);
     if (!request.propertyUpdates().selectKeys(expiryKeys).isEmpty()) {

@@ -3,6 +3,7 @@ package io.gemlog.client;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.cluster.ShardMap;
@@ -92,7 +93,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
         maxEntries,
         maxBytes,
         keys != null,
-        keys == null ? List.of() : keys,
+        keys == null || keys.equals(LogStart.ALL_KEYS) ? List.of() : keys,
         range.keepsTtl());
   }
 
@@ -118,7 +119,7 @@ final class ReadQuery extends FutureQuery<LogSlice> {
     if (state == null) {
       ReadResult page = sealed.surviving();
       LogSlice slice =
-          new LogSlice(page.state(), page.entries(), page.mark().branchId(), page.range());
+          new LogSlice(selectState(page), page.entries(), page.mark().branchId(), page.range());
       fail(new IncompleteLogException(sealed.message(), slice));
     } else {
       resetProgress();
@@ -172,8 +173,15 @@ final class ReadQuery extends FutureQuery<LogSlice> {
     }
   }
 
+  /** An application does not get the property of {@link LogStart} unasked. A backup does. */
+  private LogState selectState(ReadResult page) {
+    return List.of().equals(range.propertyKeys()) && !range.keepsTtl()
+        ? page.state().withProperties(LogStart.omitKey(page.state().properties()))
+        : page.state();
+  }
+
   private LogState fixRange(ReadResult firstPage) {
-    state = firstPage.state();
+    state = selectState(firstPage);
     selected = firstPage.range();
     nextEntryNumber = selected.firstEntryNumber();
     remainingEntries = (int) Math.min(remainingEntries, selected.getEntryCount());

@@ -26,7 +26,8 @@ public final class ForkProperties {
           PropertySummary.MEDIA_TYPE_PARAMETERS,
           LifecycleProperties.TTL_SECONDS,
           LifecycleProperties.EXPIRES_AT_MILLIS,
-          SnapshotCatalog.SNAPSHOTTED);
+          SnapshotCatalog.SNAPSHOTTED,
+          LogStart.KEY);
 
   /** The names of a log's latest forks, which a closed log accepts too. */
   public static final String FORKS = "gemlog-forks";

@@ -30,7 +30,10 @@ public final class PropertySummary {
 
   /** In ascending order. This list is part of the disk format. */
   public static final List<String> STORED_KEYS =
-      Stream.of(KEYS, LifecycleProperties.KEYS, List.of(WriterFence.KEY, ForkProperties.STAGED))
+      Stream.of(
+              KEYS,
+              LifecycleProperties.KEYS,
+              List.of(WriterFence.KEY, ForkProperties.STAGED, LogStart.KEY))
           .flatMap(List::stream)
           .distinct()
           .sorted()

@@ -2,9 +2,11 @@ package io.gemlog.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
@@ -159,10 +161,6 @@ final class PendingTail {
     return getPendingState(write.name());
   }
 
-  long getTimestampMillis(LogName name, LogState state) {
-    return entryClock.getTimestampMillis(name, state);
-  }
-
   /** Returns why the properties of {@code state} cannot be retained now, or null. */
   @Nullable String findOverload(LogName name, LogState state) {
     return pendingLogs.findOverload(name, state);
@@ -171,6 +169,12 @@ final class PendingTail {
   /** The record of {@code change}, from {@code previous} to {@code state}, must be the next. */
   void recordChange(LogChange change, LogState previous, LogState state, boolean resetTtl) {
     LogName name = change.name();
+    if (change instanceof LogChange.Trim && LogStart.mustPrecedeShortTrim(previous)) {
+      // A short trim has no properties. If only this record commits, no snapshot is endangered.
+      var mark = new WriteOperation.Append(EntryBatch.EMPTY, LogStart.TRIMMED.toProperty());
+      primary.appendRecord(null, createChange(mark, name, previous));
+      state = LogStart.TRIMMED.recordIn(state);
+    }
     tenants.recordChange(change, previous, state);
     ttlRecorder.prepareChange(state);
     if (!previous.exists()) {
@@ -203,8 +207,8 @@ final class PendingTail {
 
   /** Trims a log for its retention. {@code state} has all of its properties. */
   void appendTrim(LogName name, LogState state, long beforeEntryNumber) {
-    if (!(new WriteOperation.Trim(beforeEntryNumber).toChange(name, state, 0)
-        instanceof LogChange.Reset reset)) {
+    if (!(createChange(new WriteOperation.Trim(beforeEntryNumber), name, state)
+        instanceof LogChange logChange)) {
       return;
     }
     if (findOverload(name, state) != null) {
@@ -212,8 +216,19 @@ final class PendingTail {
       return;
     }
     LOGGER.debug("Trimming log={} for its retention", name);
-    recordChange(reset, state, reset.state(), /* resetTtl= */ false);
-    primary.appendRecord(null, LogChange.Trim.shortenReset(reset, state));
+    recordChange(logChange, state, logChange.applyTo(state), /* resetTtl= */ false);
+    primary.appendRecord(null, logChange);
+  }
+
+  /** Returns the change that {@code operation} makes to a log in {@code state}. */
+  Change createChange(WriteOperation operation, LogName name, LogState state) {
+    Change change = operation.toChange(name, state, entryClock.getTimestampMillis(name, state));
+    if (operation instanceof WriteOperation.Trim && change instanceof LogChange.Reset reset) {
+      return LogChange.Trim.shortenReset(reset, state) instanceof LogChange.Trim trim
+          ? trim
+          : new LogChange.Reset(name, LogStart.TRIMMED.recordIn(reset.state()));
+    }
+    return change;
   }
 
   /** Deletes a log, if it exists, whatever its writer epoch. The shard must not be sealed. */

@@ -6,6 +6,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.ReadRange;
@@ -150,6 +151,9 @@ final class ReadQuery extends Query<List<Entry>> {
                 .withProperties(requireNonNull(findProperties()))
                 .selectProperties(request.propertyKeys())
             : state.withoutProperties();
+    if (session.getProtocolVersion() < 4) {
+      state = state.withProperties(LogStart.omitKey(state.properties()));
+    }
     return delay;
   }
 

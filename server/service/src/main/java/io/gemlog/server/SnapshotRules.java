@@ -1,10 +1,12 @@
 package io.gemlog.server;
 
 import io.gemlog.protocol.EntryBatch;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogRevision;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.WriteOperation.PutSnapshot;
@@ -15,6 +17,7 @@ import io.gemlog.protocol.snapshot.SnapshotId;
 import io.gemlog.protocol.snapshot.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what storing or discarding a snapshot changes in a log and in its slots. */
@@ -49,7 +52,9 @@ final class SnapshotRules {
 
   Decision decideDiscard(SnapshotId id) {
     Row row = catalog.findRow(id);
-    return row == null ? Decision.CONFLICT : createDecision(List.of(row), null, EntryBatch.EMPTY);
+    return row == null
+        ? Decision.CONFLICT
+        : createDecision(List.of(row), null, EntryBatch.EMPTY, LogProperties.EMPTY);
   }
 
   Decision decidePut(PutSnapshot put, long timestampMillis) {
@@ -81,7 +86,10 @@ final class SnapshotRules {
     }
     long slotEntryNumber = slots.getState(log.getSlotName(slotIndex)).lastEntryNumber() + 1;
     return createDecision(
-        selectReplaced(competingRows, info), new Row(info, slotIndex, slotEntryNumber), put.data());
+        selectReplaced(competingRows, info),
+        new Row(info, slotIndex, slotEntryNumber),
+        put.data(),
+        createStartUpdate(put));
   }
 
   /**
@@ -96,29 +104,47 @@ final class SnapshotRules {
   }
 
   /**
-   * Without {@code manage}, nobody can replace a confirmed snapshot that readers can continue from,
-   * or else the lowest such one of a trimmed log: it may be the only copy of the trimmed entries.
+   * Keeps what may be the only copy of trimmed entries. Without {@code manage}, nobody can replace
+   * a confirmed snapshot that readers can continue from, or else the lowest such one of a trimmed
+   * log. If the log's start is unknown, a compaction may have omitted the lowest, so it stays.
    */
   private List<Row> selectReplaced(List<Row> competingRows, SnapshotInfo added) {
     List<Row> replaced = new ArrayList<>(competingRows);
     replaced.removeIf(row -> row.info().entryNumber() > added.entryNumber());
+    List<Row> usable =
+        replaced.stream()
+            .filter(row -> row.info().reachesEntry(state.firstEntryNumber()))
+            .filter(row -> row.info().entryNumber() < added.entryNumber())
+            .toList();
+    Optional<Row> confirmed = usable.stream().filter(row -> row.info().confirmed()).findFirst();
+    Optional<Row> lowest = usable.stream().findFirst();
     if (!added.confirmed()) {
-      List<Row> usable =
-          replaced.stream()
-              .filter(row -> row.info().reachesEntry(state.firstEntryNumber()))
-              .toList();
-      boolean trimmed = state.firstEntryNumber() > state.createdAfter() + 1;
-      usable.stream()
-          .filter(row -> row.info().confirmed())
-          .findFirst()
-          .or(() -> usable.stream().filter(_ -> trimmed).findFirst())
-          .ifPresent(replaced::remove);
+      confirmed.ifPresent(replaced::remove);
+    }
+    boolean keepsLowest =
+        switch (LogStart.of(state)) {
+          case START -> false;
+          case TRIMMED -> !added.confirmed() && confirmed.isEmpty();
+          case UNKNOWN -> !lowest.equals(confirmed);
+        };
+    if (keepsLowest) {
+      lowest.ifPresent(replaced::remove);
     }
     return replaced;
   }
 
-  private Decision createDecision(List<Row> removed, @Nullable Row added, EntryBatch data) {
-    LogProperties updates = LogProperties.EMPTY;
+  /** The first unnamed snapshot of a recreated log would otherwise make its start unknown. */
+  private LogProperties createStartUpdate(PutSnapshot put) {
+    return !put.imported()
+            && !ForkProperties.isStaged(state.properties())
+            && LogStart.of(state) == LogStart.START
+        ? LogStart.START.toUpdate(state.firstEntryNumber())
+        : LogProperties.EMPTY;
+  }
+
+  private Decision createDecision(
+      List<Row> removed, @Nullable Row added, EntryBatch data, LogProperties otherUpdates) {
+    LogProperties updates = otherUpdates;
     List<LogChange> slotChanges = new ArrayList<>();
     for (Row row : removed) {
       updates = updates.addUpdates(row.toRemoval());

@@ -113,16 +113,11 @@ final class WriteApplier {
     } else if (operation instanceof WriteOperation.Delete) {
       slotChanges = tail.createSlotDeletes(name, state);
     }
-    Change change =
-        operation == null
-            ? Change.NONE
-            : operation.toChange(name, state, tail.getTimestampMillis(name, state));
+    Change change = operation == null ? Change.NONE : tail.createChange(operation, name, state);
     boolean resetTtl =
         applied || (verdict != null && verdict.cause() == OrderVerdict.Cause.DUPLICATE);
     if (sealed && applied) {
       change = new LogChange.Reset(name, sealedLogs.getDeletedState(name));
-    } else if (change instanceof LogChange.Reset reset) {
-      change = LogChange.Trim.shortenReset(reset, state);
     }
     if (change instanceof LogChange logChange) {
       LogState previous = state;

@@ -2,6 +2,7 @@ package io.gemlog.storage;
 
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.storage.change.ChangeCursor;
@@ -111,7 +112,7 @@ public final class SizeMeasurement {
         propertyBytes[logIndex] += countBytes(append.propertyUpdates());
       }
       case LogChange.Reset reset ->
-          propertyBytes[logIndex] = countBytes(reset.state().properties());
+          propertyBytes[logIndex] = countBytes(LogStart.omitKey(reset.state().properties()));
       case LogChange.Trim _ -> {}
     }
   }

@@ -178,8 +178,8 @@ public sealed interface LogChange extends Change {
 
     /**
      * Returns a trim with the effect of {@code reset} on a log in the state {@code previous}.
-     * Returns the reset itself if it is small, as a delete is, or once per so many trimmed entries
-     * that their property updates take about as much space as it does.
+     * Returns the reset itself if it does more than trim, if it is small, or once per so many
+     * trimmed entries that their property updates take about as much space as it does.
      */
     public static LogChange shortenReset(Reset reset, LogState previous) {
       LogState state = reset.state();
@@ -187,6 +187,9 @@ public sealed interface LogChange extends Change {
       long interval = Integer.highestOneBit(propertiesBytes) / REPEATED_BYTES_PER_ENTRY;
       return propertiesBytes > MAX_REPEATED_BYTES
               && previous.firstEntryNumber() / interval == state.firstEntryNumber() / interval
+              && previous
+                  .withEntryRange(state.firstEntryNumber(), state.lastEntryNumber())
+                  .equals(state)
           ? new Trim(reset.name(), state.firstEntryNumber(), state.lastEntryNumber())
           : reset;
     }

@@ -27,6 +27,7 @@ import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogRevision;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.ReadRange;
@@ -54,6 +55,7 @@ final class SnapshotRequest {
   static final String LIST_PREFIX = "/v1/snapshots/";
 
   private static final AsciiString CONFIRMED = AsciiString.cached("gemlog-snapshot-confirmed");
+  private static final AsciiString LOG_START = AsciiString.cached("gemlog-log-start");
   private static final AsciiString TIMESTAMP = AsciiString.cached("gemlog-snapshot-timestamp");
   private static final List<String> DISCARD_STATE_KEYS =
       Stream.concat(PropertySummary.KEYS.stream(), Stream.of(LogRevision.KEY)).toList();
@@ -240,10 +242,12 @@ final class SnapshotRequest {
   private void listSnapshots(LogIdentity identity) {
     submitRead(
         "list",
-        reader -> reader.readWithProperties(log, 1, 0, 1),
+        reader -> reader.readWithProperties(log, 1, 0, 1, LogStart.ALL_KEYS),
         this::encodeList,
         result -> {
           ResponseHeaders headers = createHeaders(identity, result.state());
+          headers.add(LOG_START, result.state().properties().getValue(LogStart.KEY));
+          StreamHeaders.addFirstRetained(headers, result.state().firstEntryNumber());
           headers.add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
           exchange.respond(OK, headers, result.page().encodeBody(EntryFormat.BYTES));
         });
@@ -271,7 +275,14 @@ final class SnapshotRequest {
               json.writeEndArray();
             });
     return new LogSlice(
-        slice.state().withoutProperties(),
+        slice
+            .state()
+            .withProperties(
+                slice
+                    .state()
+                    .properties()
+                    .selectKeys(PropertySummary.KEYS)
+                    .merge(LogStart.of(slice.state()).toProperty())),
         List.of(new Entry(1, 0, body)),
         slice.branchId(),
         slice.range());
