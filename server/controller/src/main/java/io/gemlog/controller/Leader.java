@@ -415,7 +415,8 @@ final class Leader {
           planner.prepareChanges(
               state.getView(),
               liveness::getAvailability,
-              member -> liveness.isRunning(member) || relayedContacts.isRunning(member)));
+              member -> liveness.isRunning(member) || relayedContacts.isRunning(member),
+              suspensions.findPeersOfSoleMembers()));
     }
   }
 

@@ -252,14 +252,13 @@ final class Liveness {
   }
 
   /**
-   * A proposer may pass over a reachable server that is draining or has a low disk, unless that is
-   * still a member.
+   * A proposer may pass over a reachable server that has a low disk, unless that is still a member.
    */
   private boolean canKeepCopy(int serverId, ShardConfiguration shard) {
     ServerInfo server = state.getView().getServer(serverId);
     boolean runningMember = !shard.isFenced() && shard.members().contains(server.toMember());
     return !state.getServerDetails(serverId).isQuarantined()
-        && (runningMember || (!server.draining() && !hasLowDisk(serverId)));
+        && (runningMember || (server.mayStoreCopy() && !hasLowDisk(serverId)));
   }
 
   Availability getAvailability(ServerInfo server) {

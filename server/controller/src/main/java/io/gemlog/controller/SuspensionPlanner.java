@@ -104,6 +104,29 @@ record SuspensionPlanner(
     return best;
   }
 
+  /**
+   * Returns the shards that have one member and lack a copy, with the ids of the peers that the
+   * member reaches. No handoff can help them until one of those peers has joined.
+   */
+  Map<Integer, List<Integer>> findPeersOfSoleMembers() {
+    Map<Integer, List<Integer>> peersByShard = new HashMap<>();
+    BitSet shards = index.findIncompleteShards();
+    for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+      ShardConfiguration current = state.getView().getShard(shard);
+      List<Integer> peerIds =
+          current.members().size() > 1 || current.isFenced()
+              ? List.of()
+              : usablePeers.apply(current.getPrimary()).stream()
+                  .map(Member::serverId)
+                  .filter(id -> state.getView().getServer(id).mayStoreCopy())
+                  .toList();
+      if (!peerIds.isEmpty()) {
+        peersByShard.put(shard, peerIds);
+      }
+    }
+    return peersByShard;
+  }
+
   /** Returns whether a holder of {@code current} other than {@code proposer} reaches two peers. */
   boolean hasConnectedHolder(ShardConfiguration current, Member proposer) {
     return current.getHolders().stream()
@@ -223,7 +246,7 @@ record SuspensionPlanner(
           && !includesServer(copySet, candidate)
           && !current.hasSiblingOf(candidate.serverId())
           && state.isReady(candidate)
-          && !view.getServer(candidate.serverId()).draining()
+          && view.getServer(candidate.serverId()).mayStoreCopy()
           && !WitnessRanking.hasReachedIncarnationLimit(view, current, candidate)) {
         long cost = WitnessRanking.computeCost(view, current.shard(), candidate, copySet);
         if (cost < bestCost) {

@@ -108,6 +108,11 @@ final class Suspensions {
     }
   }
 
+  /** As {@link SuspensionPlanner#findPeersOfSoleMembers}. */
+  Map<Integer, List<Integer>> findPeersOfSoleMembers() {
+    return state.getView().hasSpareServer() ? createPlanner().findPeersOfSoleMembers() : Map.of();
+  }
+
   /** As {@link ThirdCopyGuard#filterProposal}. */
   Optional<Proposal> filterProposal(Member proposer, Proposal proposal) {
     return thirdCopies.filterProposal(proposer, proposal, loop.getNanoTime());

@@ -88,7 +88,8 @@ final class FailoverDrills {
   }
 
   private boolean isClusterHealthy() {
-    return context.view().hasSpareServer()
+    // A drill must not give data to a drained server.
+    return context.view().hasSpareServer(server -> !server.draining())
         && context.controllers().hasResponsiveLeader()
         && context.peers().countPeers(PeerStatus.LATE) == 0
         && !context.detector().isQuarantined()

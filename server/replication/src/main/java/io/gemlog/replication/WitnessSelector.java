@@ -32,7 +32,7 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
     List<Member> available = new ArrayList<>(configuration.getCopySet());
     for (Peer peer : context.peers().getWatchedPeers()) {
       if (!configuration.hasCopyOn(peer.getMember().serverId())
-          && !isDraining(peer.getMember())
+          && mayStoreCopy(peer.getMember())
           && isUsable(peer)) {
         available.add(peer.getMember());
       }
@@ -85,7 +85,7 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
       if (includesServer(copySet, member)
           || removed.contains(member)
           || isRepresentedBySibling(member.serverId())
-          || (isDraining(member) && !configuration.targets().contains(member.serverId()))
+          || !mayStoreCopy(member)
           || (copySet.size() >= context.settings().minReplicas()
               && (full
                   || WitnessRanking.hasReachedIncarnationLimit(
@@ -136,6 +136,10 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
 
   private boolean isPreferred(Peer peer) {
     return peer.isAdmitted(context.loop().getNanoTime()) && !isDraining(peer.getMember());
+  }
+
+  private boolean mayStoreCopy(Member member) {
+    return context.view().getServer(member.serverId()).mayStoreCopy();
   }
 
   private boolean isDraining(Member member) {

@@ -2,13 +2,16 @@ package io.gemlog.verification;
 
 import static io.gemlog.verification.history.Invariant.SPARE_COPY;
 
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
+import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedNetwork;
 import io.gemlog.simulation.Simulation;
@@ -49,7 +52,9 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
   @Override
   public void onSend(SimulatedMachine source, SimulatedMachine target, Message message) {
     if (message instanceof Heartbeat heartbeat && heartbeat.quarantined()) {
-      seriesByLink.keySet().removeIf(link -> link.spareId() == heartbeat.sender().serverId());
+      seriesByLink
+          .keySet()
+          .removeIf(link -> Partitions.isSameServer(link.spareId(), heartbeat.sender().serverId()));
     } else if (message instanceof Propose propose) {
       // The controllers may have to delay the decision, as after their reboot.
       for (Proposal proposal : propose.proposals()) {
@@ -58,19 +63,14 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
             proposal.isDryRun() ? 0 : proposal.getCopySet().size(),
             Math::max);
       }
-    } else if (message instanceof LatencyProbe probe
-        && !probe.reply()
-        && hasOnePartition(source)
-        && hasOnePartition(target)) {
-      recordProbe(
-          new Link(cluster.getNode(source).getId(), cluster.getNode(target).getId()), probe);
     }
   }
 
-  /** A probe does not show which partitions exchange it. */
-  private boolean hasOnePartition(SimulatedMachine machine) {
-    return cluster.getMonitor().getView().getPartitions(cluster.getNode(machine).getId()).size()
-        == 1;
+  @Override
+  public void onSessionSend(Hello sender, Hello receiver, Message message) {
+    if (message instanceof LatencyProbe probe && !probe.reply()) {
+      recordProbe(new Link((int) sender.id(), (int) receiver.id()), probe);
+    }
   }
 
   private void recordProbe(Link link, LatencyProbe probe) {
@@ -96,7 +96,10 @@ final class SpareAudit implements SimulatedNetwork.MessageObserver {
         && !shard.isFenced()
         && view.getServer(link.primaryId()).toMember().equals(shard.getPrimary())
         && !shard.hasCopyOn(link.spareId())
-        && !view.getServer(link.spareId()).draining()) {
+        && !Partitions.isSameServer(link.primaryId(), link.spareId())
+        // The link to the partition that the configuration names stands for its server.
+        && !shard.hasSiblingOf(link.spareId())
+        && view.getServer(link.spareId()).drainState() != DrainState.DECOMMISSIONED) {
       ShardVersion version = new ShardVersion(shard.shard(), shard.version());
       long sinceNanos = firstSeenNanos.computeIfAbsent(version, _ -> nowNanos);
       SPARE_COPY.check(

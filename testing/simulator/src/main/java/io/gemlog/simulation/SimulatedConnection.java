@@ -42,6 +42,7 @@ final class SimulatedConnection implements Connection {
   private final ByteWriter output = new ByteWriter(256);
   private final Deque<Frame> inboundFrames = new ArrayDeque<>();
   private @Nullable ConnectionHandler handler;
+  private @Nullable Hello sentHello;
   private long inboundBytes;
   private long readBytes;
   private boolean inboundEnded;
@@ -95,6 +96,11 @@ final class SimulatedConnection implements Connection {
       MessageCodec.writeMessage(sent, output);
     }
     network.notifyObservers(machine, peer.machine, message);
+    if (message instanceof Hello hello) {
+      sentHello = hello;
+    } else if (sentHello != null && peer.sentHello != null) {
+      network.notifySessionObservers(sentHello, peer.sentHello, message);
+    }
   }
 
   @Override

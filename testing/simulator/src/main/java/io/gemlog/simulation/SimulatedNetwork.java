@@ -3,6 +3,7 @@ package io.gemlog.simulation;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
+import io.gemlog.protocol.message.SessionMessage.Hello;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +20,9 @@ public final class SimulatedNetwork {
   @FunctionalInterface
   public interface MessageObserver {
     void onSend(SimulatedMachine source, SimulatedMachine target, Message message);
+
+    /** Also sees each message of a connection whose ends have both sent their {@link Hello}. */
+    default void onSessionSend(Hello sender, Hello receiver, Message message) {}
   }
 
   /** Selects messages and datagrams that are lost, for a scripted fault schedule. */
@@ -209,6 +213,12 @@ public final class SimulatedNetwork {
 
   boolean isDropped(SimulatedMachine source, SimulatedMachine target, Message message) {
     return filter.isDropped(source, target, message);
+  }
+
+  void notifySessionObservers(Hello sender, Hello receiver, Message message) {
+    for (MessageObserver observer : observers) {
+      observer.onSessionSend(sender, receiver, message);
+    }
   }
 
   void notifyObservers(SimulatedMachine source, SimulatedMachine target, Message message) {

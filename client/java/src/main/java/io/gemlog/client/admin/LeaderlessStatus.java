@@ -1,7 +1,6 @@
 package io.gemlog.client.admin;
 
 import io.gemlog.protocol.cluster.ClusterStatus;
-import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Metric;
@@ -63,7 +62,7 @@ final class LeaderlessStatus {
         server,
         /* live= */ !own.isEmpty(),
         sumMetric(own, Metric.QUARANTINED) > 0,
-        server.draining() ? DrainState.DRAINING : DrainState.ACTIVE,
+        server.drainState(),
         primaryCount,
         primaryCount + sumMetric(own, Metric.BACKUP_SHARDS),
         sumMetric(own, Metric.CATCHING_UP_SHARDS),

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * each keep one on their event loop, and any of them can bring another up to date.
  */
 public final class ClusterView {
+  /** A constant, so that no failover waits for the linking of a lambda. */
+  private static final Predicate<ServerInfo> ANY_SERVER = server -> true;
+
   /** A forced recovery raises the index to a multiple of this or above. No other change does. */
   public static final long GENERATION_STEP = 1L << 32;
 
@@ -126,14 +130,19 @@ public final class ClusterView {
     return partitions;
   }
 
-  /** Returns whether more servers are meant to hold data than a shard has copies. */
+  /** Returns whether more servers may store a copy than a shard has copies. */
   public boolean hasSpareServer() {
+    return hasSpareServer(ANY_SERVER);
+  }
+
+  /** The same among the servers that match {@code condition}. */
+  public boolean hasSpareServer(Predicate<ServerInfo> condition) {
     int count = 0;
     for (Versioned<ServerInfo> entry : servers.values()) {
       ServerInfo server = entry.value();
       if (Partitions.getPartition(server.id()) == 0
-          && !server.draining()
-          && server.hasDiskOf(server.toMember())
+          && server.mayStoreCopy()
+          && condition.test(server)
           && ++count > ShardConfiguration.REPLICATION_FACTOR) {
         return true;
       }

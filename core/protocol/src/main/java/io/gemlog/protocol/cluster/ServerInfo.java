@@ -1,5 +1,6 @@
 package io.gemlog.protocol.cluster;
 
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoredIncarnations the exceptions: those that used the current disk before another one
  *     temporarily replaced it
  * @param recentStarts those of the latest consecutive incarnations, latest first
- * @param draining whether an operator has drained or decommissioned the server
+ * @param drainState releases before 0.4.0 published a decommissioned server as draining
  */
 public record ServerInfo(
     int id,
@@ -27,7 +28,7 @@ public record ServerInfo(
     long trustedSinceIncarnation,
     List<IncarnationRange> restoredIncarnations,
     List<ProcessStart> recentStarts,
-    boolean draining) {
+    DrainState drainState) {
 
   /** Creates a server with only the fields of version 1. */
   public ServerInfo(
@@ -46,7 +47,7 @@ public record ServerInfo(
         trustedSinceIncarnation,
         List.of(),
         List.of(),
-        false);
+        DrainState.ACTIVE);
   }
 
   /** Returns the id as operators see it, which is the same for all partitions of a server. */
@@ -57,6 +58,19 @@ public record ServerInfo(
   /** Returns the latest incarnation as a member. */
   public Member toMember() {
     return new Member(id, incarnation);
+  }
+
+  /** Returns whether an operator has drained or decommissioned the server. */
+  public boolean draining() {
+    return drainState != DrainState.ACTIVE;
+  }
+
+  /**
+   * Returns whether the server counts wherever a shard needs a copy. A drained one does, as the
+   * last choice.
+   */
+  public boolean mayStoreCopy() {
+    return drainState != DrainState.DECOMMISSIONED && hasDiskOf(toMember());
   }
 
   /** Returns this server after its latest incarnation has reported. */
@@ -70,10 +84,10 @@ public record ServerInfo(
         trustedSinceIncarnation,
         restoredIncarnations,
         recentStarts,
-        draining);
+        drainState);
   }
 
-  public ServerInfo withDraining(boolean nextDraining) {
+  public ServerInfo withDrainState(DrainState nextDrainState) {
     return new ServerInfo(
         id,
         location,
@@ -83,7 +97,7 @@ public record ServerInfo(
         trustedSinceIncarnation,
         restoredIncarnations,
         recentStarts,
-        nextDraining);
+        nextDrainState);
   }
 
   /** Returns this server with no trust in what any incarnation so far has stored. */
@@ -97,7 +111,7 @@ public record ServerInfo(
         incarnation + 1,
         List.of(),
         recentStarts,
-        draining);
+        drainState);
   }
 
   /** Returns the start of {@code anyIncarnation}, or null if that is too old or yet to come. */
@@ -127,7 +141,7 @@ public record ServerInfo(
     if (writer.getVersion() >= 2) {
       writer.writeList(restoredIncarnations, IncarnationRange::writeTo);
       writer.writeList(recentStarts, ProcessStart::writeTo);
-      writer.writeBoolean(draining);
+      writer.writeEnum(writer.getVersion() < 4 && draining() ? DrainState.DRAINING : drainState);
     }
   }
 
@@ -141,6 +155,6 @@ public record ServerInfo(
         reader.readVarLong(),
         reader.getVersion() >= 2 ? reader.readList(IncarnationRange::readFrom) : List.of(),
         reader.getVersion() >= 2 ? reader.readList(ProcessStart::readFrom) : List.of(),
-        reader.getVersion() >= 2 && reader.readBoolean());
+        reader.getVersion() >= 2 ? reader.readEnum(DrainState.values()) : DrainState.ACTIVE);
   }
 }

@@ -13,15 +13,22 @@ public final class WitnessRanking {
   /** Each restart of a witness adds a segment to each shard. So many take about 27 MiB of heap. */
   private static final int MAX_SEGMENTS_PER_SERVER = 1 << 14;
 
+  /** Exceeds the cost of any shared failure domains. */
+  private static final int DRAINING_COST = 1 << (Byte.SIZE - 1);
+
   private static final int MIN_INCARNATION_LIMIT = 4;
 
   private WitnessRanking() {}
 
-  /** Orders by the failure domains shared with {@code copySet}, then by a hash of the shard. */
+  /**
+   * Orders drained servers last, then by the failure domains shared with {@code copySet}, then by a
+   * hash of the shard.
+   */
   public static long computeCost(
       ClusterView view, int shard, Member candidate, List<Member> copySet) {
-    ServerLocation location = view.getServer(candidate.serverId()).location();
-    long cost = 0;
+    ServerInfo server = view.getServer(candidate.serverId());
+    ServerLocation location = server.location();
+    long cost = server.draining() ? DRAINING_COST : 0;
     for (Member member : copySet) {
       cost += location.getConflictCost(view.getServer(member.serverId()).location());
     }

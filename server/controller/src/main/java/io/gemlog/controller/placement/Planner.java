@@ -39,7 +39,10 @@ public final class Planner {
 
   /** What a plan depends on, apart from the loads. */
   private record Inputs(
-      long viewIndex, Map<Integer, Availability> availabilities, Set<Member> runningMembers) {}
+      long viewIndex,
+      Map<Integer, Availability> availabilities,
+      Set<Member> runningMembers,
+      Map<Integer, List<Integer>> peersOfSoleMembers) {}
 
   private final int initialShardCount;
   private final int maxLearners;
@@ -90,12 +93,16 @@ public final class Planner {
    * a running primary stays as it is, since nothing could be copied from it.
    *
    * @param isRunning whether a member is a live process
+   * @param peersOfSoleMembers by shard that has one member and lacks a copy, the ids that the
+   *     member reaches
    */
   public Supplier<List<Assignment>> prepareChanges(
       ClusterView view,
       Function<ServerInfo, Availability> availability,
-      Predicate<Member> isRunning) {
-    Inputs inputs = new Inputs(view.getIndex(), new HashMap<>(), new HashSet<>());
+      Predicate<Member> isRunning,
+      Map<Integer, List<Integer>> peersOfSoleMembers) {
+    Inputs inputs =
+        new Inputs(view.getIndex(), new HashMap<>(), new HashSet<>(), peersOfSoleMembers);
     for (ServerInfo server : view.getServers()) {
       inputs.availabilities().put(server.id(), availability.apply(server));
       if (isRunning.test(server.toMember())) {
@@ -145,7 +152,7 @@ public final class Planner {
     Collections.shuffle(receivers, random);
 
     ReplicaPlanner replicas = new ReplicaPlanner(layout, maxLearners, replacements);
-    replicas.repairShards(serving);
+    replicas.repairShards(serving, inputs.peersOfSoleMembers());
     replicas.separateDomains(settled);
     replicas.balanceReplicas(settled, receivers);
     primaries.balancePrimaries(layout, serving);

@@ -35,16 +35,50 @@ final class ReplicaPlanner {
   }
 
   /** Replaces or adds one target of each of {@code shards} that needs it, fewest copies first. */
-  void repairShards(List<ShardConfiguration> shards) {
+  void repairShards(
+      List<ShardConfiguration> shards, Map<Integer, List<Integer>> peersOfSoleMembers) {
     for (int memberCount = 1; memberCount <= ShardConfiguration.REPLICATION_FACTOR; memberCount++) {
       for (ShardConfiguration shard : shards) {
         if (Math.min(shard.members().size(), ShardConfiguration.REPLICATION_FACTOR) == memberCount
+            && !targetReachablePeer(shard, peersOfSoleMembers.get(shard.shard()))
             && !restoreReturnedServer(shard)
             && !cancelStalledMove(shard)) {
           repairShard(shard);
         }
       }
     }
+  }
+
+  /**
+   * Makes one of {@code peerIds}, which the only member reaches, a target unless one is. Once it
+   * has joined, a handoff to it can restore the third copy. Returns false if there are no such
+   * peers.
+   */
+  private boolean targetReachablePeer(ShardConfiguration shard, @Nullable List<Integer> peerIds) {
+    if (peerIds == null) {
+      return false;
+    }
+    List<Server> targets = layout.getTargets(shard.shard());
+    int index = -1;
+    for (int candidate = 0; candidate < targets.size(); candidate++) {
+      Server target = targets.get(candidate);
+      if (Partitions.isSameServer(target.id, shard.getPrimary().serverId())) {
+        continue;
+      } else if (peerIds.stream().anyMatch(id -> Partitions.isSameServer(id, target.id))) {
+        return true;
+      } else if (index < 0 || targets.get(index).isAvailable()) {
+        index = candidate;
+      }
+    }
+    // A witness already has the latest records, and a server joins through only one partition.
+    Server peer =
+        layout.getServer(
+            peerIds.stream().filter(shard::hasCopyOn).findFirst().orElse(peerIds.getFirst()));
+    if (index >= 0 && layout.acceptsTarget(shard.shard(), index, peer)) {
+      replacements.remove(shard.shard());
+      layout.setTarget(shard.shard(), index, peer);
+    }
+    return true;
   }
 
   /** Gives a replica back to a server that has returned before its replacement joined. */

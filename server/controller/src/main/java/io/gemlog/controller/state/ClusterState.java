@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElseGet;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterMetadata;
-import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.ClusterStatus.Reconfiguration;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
@@ -321,9 +320,7 @@ public final class ClusterState {
       if (server.ready()) {
         details.reportedIncarnation = server.incarnation();
       }
-      if (server.draining() == (details.drainState == DrainState.ACTIVE)) {
-        details.drainState = server.draining() ? DrainState.DRAINING : DrainState.ACTIVE;
-      }
+      details.drainState = server.drainState();
       next.servers.put(server.id(), details);
     }
     for (ShardConfiguration configuration : adopted.shards()) {

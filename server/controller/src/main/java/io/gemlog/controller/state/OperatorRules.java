@@ -62,9 +62,9 @@ public final class OperatorRules {
   /** Makes the view show whether {@code serverId} is drained or decommissioned. */
   static void publishDrainState(ClusterState state, int serverId) {
     ServerInfo server = state.getView().getServer(serverId);
-    boolean draining = state.getServerDetails(serverId).drainState != DrainState.ACTIVE;
-    if (server.draining() != draining) {
-      state.publishServer(server.withDraining(draining));
+    DrainState drainState = state.getServerDetails(serverId).drainState;
+    if (server.drainState() != drainState) {
+      state.publishServer(server.withDrainState(drainState));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gemlog.controller.state;
 
+import io.gemlog.protocol.cluster.ClusterStatus.DrainState;
 import io.gemlog.protocol.cluster.DiskState;
 import io.gemlog.protocol.cluster.IncarnationRange;
 import io.gemlog.protocol.cluster.Member;
@@ -93,7 +94,7 @@ public final class ServerRules {
             trustedSince,
             restored,
             starts.stream().limit(MAX_RECENT_STARTS).toList(),
-            previous != null && previous.draining()));
+            previous == null ? DrainState.ACTIVE : previous.drainState()));
 
     ServerDetails details = state.getServerDetails(serverId);
     details.diskId = disk.diskId();
@@ -106,6 +107,11 @@ public final class ServerRules {
     }
     if (Partitions.getPartition(serverId) == 0) {
       retireAbsentPartitions(state, request);
+      // An earlier release's view shows a decommissioned server, which may never start, as
+      // draining.
+      state.getView().getServers().stream()
+          .filter(server -> server.drainState() == DrainState.DRAINING)
+          .forEach(server -> OperatorRules.publishDrainState(state, server.id()));
     } else {
       details.drainState = state.getServerDetails(Partitions.getServerId(serverId)).drainState;
       OperatorRules.publishDrainState(state, serverId);

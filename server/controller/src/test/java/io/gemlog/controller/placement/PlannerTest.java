@@ -230,7 +230,8 @@ class PlannerTest {
     placeShards(3, 100, 1);
     addServers(4, 4);
     availabilities.put(1, Availability.EVICTED);
-    assertThat(planner.prepareChanges(view, this::getAvailability, _ -> false).get()).isEmpty();
+    assertThat(planner.prepareChanges(view, this::getAvailability, _ -> false, Map.of()).get())
+        .isEmpty();
     assertThat(planRound().stream().filter(assignment -> assignment.targets().contains(4)))
         .hasSize(MAX_LEARNERS);
   }
@@ -246,7 +247,8 @@ class PlannerTest {
 
     assertThat(
             planner
-                .prepareChanges(view, this::getAvailability, member -> member.serverId() != 1)
+                .prepareChanges(
+                    view, this::getAvailability, member -> member.serverId() != 1, Map.of())
                 .get())
         .singleElement()
         .satisfies(assignment -> assertThat(assignment.targets()).contains(4));
@@ -256,7 +258,7 @@ class PlannerTest {
   void plansFromTheStateAtWhichTheRoundWasPrepared() {
     placeShards(4, 12, 1);
     converge();
-    var round = planner.prepareChanges(view, this::getAvailability, _ -> true);
+    var round = planner.prepareChanges(view, this::getAvailability, _ -> true, Map.of());
     availabilities.put(1, Availability.EVICTED);
     setShard(0, List.of(2), List.of(2));
     assertThat(round.get()).isEmpty();
@@ -465,7 +467,7 @@ class PlannerTest {
   }
 
   private List<Assignment> planRound() {
-    return planner.prepareChanges(view, this::getAvailability, _ -> true).get();
+    return planner.prepareChanges(view, this::getAvailability, _ -> true, Map.of()).get();
   }
 
   /** Applies plans until one is empty, and returns the number of replicas copied. */

@@ -64,7 +64,7 @@ public enum Invariant {
   /**
    * After the faults, in a cluster of four or more, a primary that lacks a copy proposes a witness
    * within a second in which it reaches the controllers and a spare server that is not late,
-   * quarantined or draining.
+   * quarantined or decommissioned.
    */
   SPARE_COPY,
 
