@@ -40,9 +40,9 @@ final class VersionNegotiationTest {
   @Test
   void refusesAFrameOfAnUnknownVersion() {
     ByteReader frame =
-        new ByteReader(ByteWriter.encode(writer -> MessageCodec.selectVersion(4, writer)));
+        new ByteReader(ByteWriter.encode(writer -> MessageCodec.selectVersion(100, writer)));
     assertThatThrownBy(() -> MessageCodec.readMessage(frame))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("protocolVersion=4 is not supported");
+        .hasMessageContaining("protocolVersion=100 is not supported");
   }
 }

@@ -112,11 +112,11 @@ final class UpgradeTest {
     assertThat(refused.inputReader(UTF_8).readAllAsString()).contains("upgrade the client");
 
     LocalNode.stopAll(nodes);
-    assertRefusedWithoutChange(earlier, server, "the data directory has format-version=3");
-    assertRefusedWithoutChange(earlier, controller, "the data directory has formatVersion=3");
+    assertRefusedWithoutChange(earlier, server, "the data directory has format-version=4");
+    assertRefusedWithoutChange(earlier, controller, "the data directory has formatVersion=4");
 
     Files.move(server.getDataDirectory(), directory.resolve("migrated-data"));
-    startAndAwaitMessage(earlier, server, "has protocolVersion=3: " + MIXED_RELEASES);
+    startAndAwaitMessage(earlier, server, "has protocolVersion=4: " + MIXED_RELEASES);
   }
 
   private static void assertRefusedWithoutChange(
