@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.gemlog.client.Presence;
 import io.gemlog.http.presence.PresenceChunks.EncodedFrame;
-import io.gemlog.http.transport.Authorization;
 import io.gemlog.http.transport.Content;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
@@ -64,6 +63,10 @@ final class PresenceTab
   }
 
   private void handleChunk(byte[] chunk) {
+    if (hasInvalidToken()) {
+      endResponse();
+      return;
+    }
     if (chunk.length == 1 + Integer.BYTES && chunk[0] == PresenceChunks.ACKNOWLEDGE) {
       long bytes = Integer.toUnsignedLong(ByteBuffer.wrap(chunk).getInt(1));
       creditBytes = (int) Math.min(WINDOW_BYTES, creditBytes + bytes);
@@ -84,7 +87,9 @@ final class PresenceTab
 
   @Override
   public void sendFrame(EncodedFrame frame) {
-    if (!frame.isEchoOf(delegate.getConnectionId())) {
+    if (hasInvalidToken()) {
+      endResponse();
+    } else if (!frame.isEchoOf(delegate.getConnectionId())) {
       creditBytes -= frame.sizeBytes();
       sendChunk(frame.content());
     }
@@ -120,8 +125,7 @@ final class PresenceTab
   }
 
   boolean hasInvalidToken() {
-    Authorization authorization = exchange.getAuthorization();
-    return authorization.isRevoked() || authorization.getRemainingNanos() <= 0;
+    return exchange.getAuthorization().mustEndLiveRead();
   }
 
   /** The tab repeats its request, and its state lingers meanwhile. */

@@ -24,6 +24,9 @@ public final class Authorization {
 
   private final @Nullable PresentedToken presented;
 
+  /** Whether the token has expired during an upload, which may still be stored. */
+  private boolean uploadOnly;
+
   private Authorization(@Nullable PresentedToken presented) {
     this.presented = presented;
     this.token = presented == null ? null : presented.getClaims();
@@ -40,17 +43,55 @@ public final class Authorization {
     try {
       return new Authorization(new PresentedToken(credentials, text));
     } catch (InvalidTokenException e) {
-      String retryReason = credentials.findRetryReason(e);
-      if (retryReason != null) {
-        throw HttpError.ofUnavailable(retryReason);
-      }
-      throw new HttpError(UNAUTHORIZED, "unauthorized", String.valueOf(e.getMessage()))
-          .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+      throw translateFailure(credentials, e);
+    }
+  }
+
+  private static HttpError translateFailure(
+      NodeCredentials credentials, InvalidTokenException failure) {
+    String retryReason = credentials.findRetryReason(failure);
+    return retryReason != null
+        ? HttpError.ofUnavailable(retryReason)
+        : new HttpError(UNAUTHORIZED, "unauthorized", String.valueOf(failure.getMessage()))
+            .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+  }
+
+  /** Returns the error for a token that has expired or is revoked by now, or null. */
+  @Nullable HttpError findTokenError() {
+    if (presented == null) {
+      return null;
+    }
+    try {
+      presented.verifyNow();
+      return null;
+    } catch (InvalidTokenException e) {
+      return translateFailure(presented.getCredentials(), e);
+    }
+  }
+
+  /**
+   * Tests the token of a request whose body is complete, or throws {@link HttpError}. One that has
+   * expired less than {@code uploadGraceNanos} ago still permits {@link Operation#APPEND}.
+   */
+  void checkAfterBody(long uploadGraceNanos) {
+    HttpError error = findTokenError();
+    if (error != null && (isRevoked() || getRemainingNanos() <= -uploadGraceNanos)) {
+      throw error;
+    }
+    uploadOnly = error != null;
+  }
+
+  private void checkUploadOnly(Operation operation) {
+    HttpError error = uploadOnly && operation != Operation.APPEND ? findTokenError() : null;
+    if (error != null) {
+      throw error;
     }
   }
 
   public boolean permitsLog(Operation operation, String log) {
-    return token == null || token.permits(operation, LogName.wrap(log.getBytes(UTF_8)));
+    return token == null
+        || ((!uploadOnly || operation == Operation.APPEND)
+            && token.permits(operation, LogName.wrap(log.getBytes(UTF_8))));
   }
 
   /** Returns the token's subject, or null on a server without credentials. */
@@ -59,18 +100,21 @@ public final class Authorization {
   }
 
   public void checkLog(Operation operation, String log) {
+    checkUploadOnly(operation);
     if (token != null && !permitsLog(operation, log)) {
       throw createDenial(token.describeDenial(operation, "log=" + log));
     }
   }
 
   public void checkPrefix(Operation operation, String prefix) {
+    checkUploadOnly(operation);
     if (token != null && !token.permitsPrefix(operation, prefix)) {
       throw createDenial(token.describeDenial(operation, "prefix=" + prefix));
     }
   }
 
   public void checkAdministration() {
+    checkUploadOnly(Operation.ADMIN);
     if (token != null && !token.permitsAdministration()) {
       throw createDenial(token.describeDenial(Operation.ADMIN, "the cluster"));
     }
@@ -84,6 +128,11 @@ public final class Authorization {
   /** Returns whether the server may have missed a revocation. Call it before {@link #isRevoked}. */
   public boolean isUnconfirmed() {
     return presented != null && presented.mayLackRevocations();
+  }
+
+  /** Returns whether a live response must end before its next page. */
+  public boolean mustEndLiveRead() {
+    return isUnconfirmed() || findTokenError() != null;
   }
 
   /** Returns what {@link #isRevoked} depends on, or null on a server without credentials. */

@@ -222,12 +222,17 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     return authorization;
   }
 
-  /** Throws {@link HttpError} if the token was revoked while the body arrived. */
-  void checkRevocation() {
-    if (authorization != null && authorization.isRevoked()) {
-      authorization = null;
-      getAuthorization();
+  /** Throws {@link HttpError} if the token expired or was revoked while the body arrived. */
+  void checkTokenAfterBody() {
+    if (authorization != null) {
+      boolean uploads = method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT);
+      int bytes = uploads ? getBody().length : 0;
+      authorization.checkAfterBody(bytes > 0 ? worker.getUploadNanos(bytes) : 0);
     }
+  }
+
+  boolean hasRevokedToken() {
+    return authorization != null && authorization.isRevoked();
   }
 
   /** Returns how long this request may wait for the cluster. */
@@ -247,7 +252,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
 
   /**
    * Passes the result of {@code future}, from any thread, to {@code action} on the loop, or
-   * responds with its failure.
+   * responds with its failure. A request that is no write uses {@link #awaitRead}.
    */
   public <T> void await(CompletableFuture<T> future, Consumer<T> action) {
     await(future, action, this::fail);
@@ -255,6 +260,43 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
 
   /** Awaits like {@link #await(CompletableFuture, Consumer)}, but passes a failure to a handler. */
   public <T> void await(
+      CompletableFuture<T> future, Consumer<T> action, Consumer<Throwable> failureHandler) {
+    if (isWrite()) {
+      awaitResult(future, action, failureHandler);
+    } else {
+      awaitRead(future, action, failureHandler);
+    }
+  }
+
+  /**
+   * Awaits {@code read}, and then tests the token, which was thus valid when the result was read.
+   * If the server may lack a revocation, the result waits.
+   */
+  public <T> void awaitRead(
+      CompletableFuture<T> read, Consumer<T> action, Consumer<Throwable> failureHandler) {
+    Authorization verified = authorization;
+    if (verified == null || verified.findSubject() == null) {
+      awaitResult(read, action, failureHandler);
+      return;
+    }
+    Consumer<T> checkedAction =
+        result -> {
+          HttpError error = verified.findTokenError();
+          if (error == null) {
+            action.accept(result);
+          } else {
+            failureHandler.accept(error);
+          }
+        };
+    awaitResult(
+        read,
+        result ->
+            worker.heldRequests.continueOrHold(
+                this, () -> checkedAction.accept(result), failureHandler),
+        failureHandler);
+  }
+
+  private <T> void awaitResult(
       CompletableFuture<T> future, Consumer<T> action, Consumer<Throwable> failureHandler) {
     future.handle(
         (result, failure) -> {

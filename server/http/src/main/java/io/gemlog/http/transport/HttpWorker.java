@@ -64,11 +64,11 @@ final class HttpWorker {
   final CorsPolicy cors;
   final Offsets offsets;
   final Drain drain;
+  final HeldRequests heldRequests;
   final long transferTimeoutNanos;
   final long idleTimeoutNanos;
   private final NettyRuntime runtime;
   private final ReadScheduler readScheduler;
-  private final HeldRequests heldRequests;
   private final HostPolicy hosts;
   private final @Nullable NodeCredentials credentials;
   private final Map<String, Route> routes;
@@ -291,6 +291,11 @@ final class HttpWorker {
         : Math.min(deadlineNanos + receivedBytes * NANOS_PER_BODY_BYTE, maxNanos);
   }
 
+  /** Returns how long a body of {@code bodyBytes} may take at the minimum rate. */
+  long getUploadNanos(int bodyBytes) {
+    return transferTimeoutNanos + bodyBytes * NANOS_PER_BODY_BYTE;
+  }
+
   /** A socket accepts more only once a third of its send buffer of several MiB is free. */
   boolean permitsSendBufferToDrain(Channel channel) {
     return !resourcesShort && NettyRuntime.getSendIdleNanos(channel) < transferTimeoutNanos;
@@ -333,7 +338,7 @@ final class HttpWorker {
   }
 
   private void dispatchRequest(Exchange exchange) {
-    exchange.checkRevocation();
+    exchange.checkTokenAfterBody();
     if (credentials == null) {
       hosts.checkAuthority(exchange.findAuthority());
     }

@@ -6,7 +6,9 @@ import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.TokenVerifier;
 import java.util.concurrent.TimeUnit;
 
-/** The verified token of one request, which may outlive its revocation. Owned by the loop. */
+/**
+ * The verified token of one request, which may outlive its expiry or revocation. Owned by the loop.
+ */
 final class PresentedToken {
   private final NodeCredentials credentials;
   private final String text;
@@ -35,6 +37,17 @@ final class PresentedToken {
   long getRemainingNanos() {
     return TimeUnit.MILLISECONDS.toNanos(
         claims.getExpiry().toEpochMilli() - credentials.getTokenClockMillis());
+  }
+
+  /** Throws unless the token is valid now. */
+  void verifyNow() throws InvalidTokenException {
+    TokenVerifier current = credentials.getTokenVerifier();
+    current.verifyAgain(verifier, text, claims, credentials.getTokenClockMillis());
+    verifier = current;
+  }
+
+  NodeCredentials getCredentials() {
+    return credentials;
   }
 
   boolean mayLackRevocations() {

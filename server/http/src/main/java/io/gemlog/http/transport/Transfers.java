@@ -103,6 +103,11 @@ final class Transfers extends FairTask {
     }
 
     private void sendPart() {
+      if (exchange.hasRevokedToken()) {
+        exchange.abortResponse();
+        exchange.endTransfer();
+        return;
+      }
       if (!exchange.isConnected()) {
         exchange.endTransfer();
         return;

@@ -123,14 +123,15 @@ public final class FeedApi {
     reservation.tryEnlargePage();
     CompletableFuture<FeedPage> page = client.readChanges(reservation.limitRequest(request));
     var _ = page.whenComplete((_, _) -> reservation.release());
-    exchange.await(
+    exchange.awaitRead(
         page,
         result -> {
           ResponseHeaders headers = exchange.createHeaders();
           headers.add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
           headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
           exchange.respond(OK, headers, encodePage(result));
-        });
+        },
+        exchange::fail);
   }
 
   /** Returns one line of JSON. */

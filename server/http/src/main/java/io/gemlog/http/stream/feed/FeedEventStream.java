@@ -110,7 +110,7 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
   /** An exception ends the subscription through {@link #onError}. */
   @Override
   public void onNext(FeedPage page) {
-    if (exchange.getAuthorization().isUnconfirmed() || exchange.getAuthorization().isRevoked()) {
+    if (exchange.getAuthorization().mustEndLiveRead()) {
       endResponse();
       return;
     }

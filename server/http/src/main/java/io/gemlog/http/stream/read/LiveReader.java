@@ -139,6 +139,8 @@ public abstract sealed class LiveReader permits LongPoll, EventStream {
   final void handleTailPage(Page page) {
     if (isSending()) {
       leaveTail();
+    } else if (exchange.getAuthorization().getRemainingNanos() <= 0) {
+      endEarly(); // The timer is late if the cluster's clock has been corrected.
     } else if (page.endEntryNumber > cursor.getPosition()) {
       Page unseen = cursor.selectUnseen(page);
       cursor.advancePast(unseen);
