@@ -35,6 +35,7 @@ final class ConnectionPool {
 
   private final Map<Address, ServerConnection> connections = new LinkedHashMap<>();
   private final TokenSource tokens;
+  private final List<Address> bootstrapAddresses;
   private String clusterId;
 
   /** Drawn on the loop, at the first connection. */
@@ -51,6 +52,7 @@ final class ConnectionPool {
     this.listener = listener;
     this.view = view;
     this.tls = options.tls();
+    this.bootstrapAddresses = options.bootstrapAddresses();
     this.tokens = new TokenSource(options.tokenSupplier());
     this.clusterId = options.clusterId();
     long queryCount = (long) options.maxPendingRequests() + options.maxSubscriptions();
@@ -118,6 +120,17 @@ final class ConnectionPool {
       clusterId = expectedClusterId;
     }
     return incompatibility;
+  }
+
+  /**
+   * Returns whether the sender of {@code hello} belongs to the cluster of which the view's is a
+   * copy. The bootstrap addresses define the client's cluster, so they also lead it through a move
+   * of all controllers.
+   */
+  boolean isOutsideCluster(Address address, Hello hello) {
+    return hello.history() != null
+        && hello.history().followsOtherControllers(view.getControllers())
+        && !bootstrapAddresses.contains(address.withPartition(0));
   }
 
   void handleTick() {

@@ -316,6 +316,12 @@ final class ServerConnection implements ConnectionHandler {
       fail("the server has not registered with the controllers", /* permanent= */ false);
       return;
     }
+    if (pool.isOutsideCluster(address, hello)) {
+      fail(
+          "the server follows none of controllers=" + pool.view.getControllers(),
+          /* permanent= */ false);
+      return;
+    }
     String contradiction =
         hello.history() == null ? null : hello.history().findContradiction(pool.view);
     if (contradiction != null) {

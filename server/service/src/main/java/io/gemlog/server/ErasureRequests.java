@@ -1,10 +1,12 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Outcome;
 import io.gemlog.protocol.message.ClientMessage.EraseData;
+import io.gemlog.replication.witness.Segment;
 import io.gemlog.storage.ErasureStatus;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.Storage;
@@ -15,11 +17,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The erasures that operators wait for. Each starts once every replica that the server held at the
- * request has committed all earlier trims and deletes, or has been dropped. Owned by the loop.
+ * request has committed all earlier trims and deletes, or has been dropped. It starts again when
+ * the server copies data, since the source may not have erased it yet. Owned by the loop.
  */
 final class ErasureRequests {
   /** An older request is forgotten, and starts again if it is repeated. */
@@ -41,7 +46,10 @@ final class ErasureRequests {
     if (view.getIndex() < message.viewIndex()) {
       return new AdminResult(Outcome.RETRY, "waits for the current view of the cluster");
     }
-    Request request = requestsById.computeIfAbsent(message.requestId(), _ -> new Request());
+    Request request =
+        requestsById.compute(
+            message.requestId(),
+            (_, earlier) -> earlier == null || earlier.hasCopiedData() ? new Request() : earlier);
     if (requestsById.size() > MAX_REQUESTS) {
       requestsById.pollFirstEntry();
     }
@@ -56,7 +64,23 @@ final class ErasureRequests {
      */
     private final Map<Integer, Long> tailSequencesByShard = new HashMap<>();
 
+    private final Set<ShardStorage> replicas = listReplicas();
+
     private long pass;
+
+    boolean hasCopiedData() {
+      ErasureStatus status = storage.getErasureStatus();
+      return !replicas.containsAll(listReplicas())
+          || (pass > 0 && status.completedPass() >= pass && status.repairedSincePass());
+    }
+
+    /** A new segment of a witness has only records that follow the request. */
+    private Set<ShardStorage> listReplicas() {
+      return storage.getShards().stream()
+          .filter(key -> key < Limits.MAX_SHARD_COUNT || key >= Segment.getScratchKey(0))
+          .map(storage::openShard)
+          .collect(Collectors.toSet());
+    }
 
     AdminResult advance() {
       laggingShards.retainAll(new HashSet<>(storage.getShards()));

@@ -56,7 +56,13 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
   }
 
   void submitQuery() {
-    if (session.getQueries().admitQuery(CHARGED_BYTES)) {
+    // Only the backup commands list deleted names.
+    if (request.includeDeleted() && session.getProtocolVersion() < 3) {
+      session.refuseRequest(
+          request.requestId(),
+          RefusalCode.INVALID,
+          "a backup with protocolVersion=2 would lack the snapshots, quotas and revocations: upgrade the gemlog command");
+    } else if (session.getQueries().admitQuery(CHARGED_BYTES)) {
       shard.confirmRead(this);
     } else {
       session.refuseRequest(
@@ -173,8 +179,8 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
 
   private void sendNames(List<LogName> names, boolean last) {
     boolean sealed = shard.getSealedLogs().hasUnacceptedLoss();
-    // A client of version 2 cannot see the flag. Its backups take the seal from the view.
-    if (sealed && session.getProtocolVersion() < 3 && !request.includeDeleted()) {
+    // A client of version 2 cannot see the flag.
+    if (sealed && session.getProtocolVersion() < 3) {
       refuseQuery(RefusalCode.SEALED, ListResult.describeSeal(request.shard()));
       return;
     }

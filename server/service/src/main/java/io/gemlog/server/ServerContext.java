@@ -44,6 +44,9 @@ record ServerContext(
     return self.incarnation() == 0
         ? hello
         : hello.withHistory(
-            new ServerHistory(view.getMetadata().bootstrapId(), view.getServer(self.serverId())));
+            new ServerHistory(
+                view.getMetadata().bootstrapId(),
+                view.getServer(self.serverId()),
+                views.listControllers()));
   }
 }

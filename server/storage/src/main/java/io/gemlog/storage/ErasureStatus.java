@@ -9,5 +9,11 @@ import java.util.List;
  * @param completedPass counts from 1 in each process, and is 0 before the first pass ends
  * @param startNanos when the pass started, or else the process
  * @param quarantinedFiles the files of a damaged earlier disk, which only an operator deletes
+ * @param repairedSincePass whether a later repair may have copied removed entries from another
+ *     server
  */
-public record ErasureStatus(long completedPass, long startNanos, List<String> quarantinedFiles) {}
+public record ErasureStatus(
+    long completedPass,
+    long startNanos,
+    List<String> quarantinedFiles,
+    boolean repairedSincePass) {}

@@ -36,6 +36,15 @@ public record BackupExport(
                     cluster.clusterId(),
                     shardCount));
       }
+      if (previous != null && previous.predatesBootstrap(client.getBootstrapId())) {
+        throw new IOException(
+            "directory=%s holds a backup of bootstrapId=%x, but clusterId=%s was recreated with bootstrapId=%x; export to a new directory"
+                .formatted(
+                    directory.root(),
+                    previous.bootstrapId(),
+                    cluster.clusterId(),
+                    client.getBootstrapId()));
+      }
       directory.discardPendingExport(previous, shardCount);
       Snapshot.Shard[] shards = new Snapshot.Shard[shardCount];
       progress.runShards(shards.length, shard -> shards[shard] = exportShard(shard, previous));
@@ -50,6 +59,7 @@ public record BackupExport(
           new Snapshot(
               previous == null ? 1 : previous.number() + 1,
               cluster.clusterId(),
+              client.getBootstrapId(),
               List.of(shards),
               fetchRules());
       directory.commitSnapshot(snapshot);

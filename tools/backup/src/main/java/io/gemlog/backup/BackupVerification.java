@@ -17,21 +17,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** Checks a snapshot. The first damaged frame or difference fails with an {@link IOException}. */
 public record BackupVerification(BackupDirectory directory, Snapshot snapshot, Progress progress) {
-  /** Checks every frame that a restore would read, and that no entry is missing. */
+  private static final String RESTORE_ADVICE = "a restore brings back everything else";
+
+  /** Runs a restore without a cluster, which reads every frame and tests every write. */
   public void verifyFiles() throws IOException, InterruptedException {
-    progress.runShards(
-        snapshot.shards().size(),
-        shard -> {
-          try (ShardReader reader = new ShardReader(directory, snapshot, shard)) {
-            for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
-              reader.readEntries(log, progress::addEntries);
-              for (LogImage.StoredSnapshot stored : log.snapshots()) {
-                reader.readSnapshot(log, stored);
-              }
-              progress.addLog();
-            }
-          }
-        });
+    progress.runShards(snapshot.shards().size(), shard -> restoreShard(shard, progress));
+    progress.checkSnapshotsExported(RESTORE_ADVICE);
+  }
+
+  private void restoreShard(int shard, Progress restored) throws IOException {
+    new LogRestorer(directory, snapshot, new DryRunTarget(), restored).restoreShard(shard);
   }
 
   /**
@@ -41,7 +36,18 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
   public void verifyCluster(BackupClient client) throws IOException, InterruptedException {
     NamePage cluster = client.listNames(0, null).join();
     boolean exact = !cluster.clusterId().equals(snapshot.clusterId());
-    progress.runShards(snapshot.shards().size(), shard -> compareShard(client, shard, exact));
+    if (!exact && snapshot.predatesBootstrap(client.getBootstrapId())) {
+      throw new IOException(
+          "clusterId=%s was recreated: it has bootstrapId=%x, but %x in the backup"
+              .formatted(cluster.clusterId(), client.getBootstrapId(), snapshot.bootstrapId()));
+    }
+    Progress restored = new Progress();
+    progress.runShards(
+        snapshot.shards().size(),
+        shard -> {
+          restoreShard(shard, restored);
+          compareShard(client, shard, exact);
+        });
     long logCount = snapshot.countLogs() + progress.getPartNames().size();
     if (exact && NameScanner.countNames(client, cluster.shardMap(), logCount + 1) > logCount) {
       throw new IOException("the cluster has more logs than the backup's logCount=" + logCount);
@@ -53,6 +59,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
               + missing.keySet()
               + " are behind the loss that the exported cluster had accepted");
     }
+    restored.checkSnapshotsExported(RESTORE_ADVICE);
   }
 
   private void compareShard(BackupClient client, int shard, boolean exact) throws IOException {
@@ -61,7 +68,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
       for (LogImage log = reader.readLog(); log != null; log = reader.readLog()) {
         Map<String, LogImage> parts =
             exact
-                ? progress.splitLog(snapshot.applyLoss(log), snapshot)
+                ? progress.splitLog(snapshot.applyLoss(log.omitBookkeeping()), snapshot)
                 : Map.of(log.name().toString(), log);
         for (Map.Entry<String, LogImage> part : parts.entrySet()) {
           compareLog(client, part.getKey(), part.getValue(), exact, reader, window);

@@ -9,6 +9,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.protocol.snapshot.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -61,6 +62,20 @@ record LogImage(
     boolean isGap() {
       return offset == GAP_OFFSET;
     }
+  }
+
+  /**
+   * Returns the snapshots of a newer cluster that an export of release 0.2.0 took for plain
+   * properties.
+   */
+  List<SnapshotInfo> listUnexportedSnapshots() {
+    return new SnapshotCatalog(state.properties()).listSnapshots();
+  }
+
+  /** Returns this log without the properties that only a primary writes. */
+  LogImage omitBookkeeping() {
+    LogProperties properties = new SnapshotCatalog(state.properties()).omitBookkeeping();
+    return new LogImage(name, state.withProperties(properties), extents, snapshots);
   }
 
   /**

@@ -3,6 +3,8 @@ package io.gemlog.backup;
 import io.gemlog.client.IncompleteLogException;
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Counts what an operation has processed. Thread-safe. */
 public final class Progress {
@@ -20,6 +23,8 @@ public final class Progress {
   private final LongAdder finishedShardCount = new LongAdder();
   private final Set<String> sealedLogs = ConcurrentHashMap.newKeySet();
   private final Set<String> partNames = new ConcurrentSkipListSet<>();
+  private final LongAdder missingSnapshotCount = new LongAdder();
+  private volatile String missingSnapshotExample = "";
   private volatile int shardCount;
 
   /** Runs and counts {@code task} for each of {@code count} shards. */
@@ -59,6 +64,31 @@ public final class Progress {
   /** Returns the number of logs read that may have lost entries in the cluster. */
   public int getSealedLogCount() {
     return sealedLogs.size();
+  }
+
+  void addMissingSnapshot(LogName log, SnapshotInfo info) {
+    missingSnapshotExample = "the %s of log=%s".formatted(info.getId(), log);
+    missingSnapshotCount.increment();
+  }
+
+  /**
+   * Describes the snapshots that a log lists without their bytes, or returns null if there is none.
+   */
+  public @Nullable String describeMissingSnapshots() {
+    return missingSnapshotCount.sum() == 0
+        ? null
+        : "snapshotCount=%d, such as %s"
+            .formatted(missingSnapshotCount.sum(), missingSnapshotExample);
+  }
+
+  /** Throws if the backup that was read lacks the bytes of a snapshot. */
+  void checkSnapshotsExported(String consequence) throws IOException {
+    String missing = describeMissingSnapshots();
+    if (missing != null) {
+      throw new IOException(
+          "the backup lacks %s, which the command of release 0.2.0 did not export; %s"
+              .formatted(missing, consequence));
+    }
   }
 
   void addLog() {

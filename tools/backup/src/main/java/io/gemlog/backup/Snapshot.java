@@ -11,15 +11,17 @@ import java.util.List;
  * The manifest of one completed export.
  *
  * @param number counts the exports to a directory, from 1
+ * @param bootstrapId that of the exported cluster, or 0 if the manifest is older than version 4
  * @param shards by the number of each initial shard in the exported cluster, with its descendants
  * @param rules the revocations and quotas
  */
-public record Snapshot(int number, String clusterId, List<Shard> shards, List<TenantRule> rules) {
+public record Snapshot(
+    int number, String clusterId, long bootstrapId, List<Shard> shards, List<TenantRule> rules) {
   /**
-   * Version 2 added {@link Shard#unusedLastEntryNumber}, and 3 the rules and {@link
-   * LogState#createdAfter}.
+   * Version 2 added {@link Shard#unusedLastEntryNumber}, 3 the rules and {@link
+   * LogState#createdAfter}, and 4 the bootstrap id.
    */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /**
    * The files of one shard.
@@ -30,6 +32,13 @@ public record Snapshot(int number, String clusterId, List<Shard> shards, List<Te
    */
   public record Shard(long logCount, long dataBytes, long unusedLastEntryNumber) {
     static final Shard EMPTY = new Shard(0, 0, 0);
+  }
+
+  /**
+   * Returns whether a cluster with this {@link #clusterId} was bootstrapped again since the export.
+   */
+  boolean predatesBootstrap(long currentBootstrapId) {
+    return bootstrapId != 0 && bootstrapId != currentBootstrapId;
   }
 
   /** Returns the number of logs, deleted ones included. */
@@ -50,7 +59,11 @@ public record Snapshot(int number, String clusterId, List<Shard> shards, List<Te
 
   void writeTo(ByteWriter writer) {
 
-    writer.writeInt(FORMAT_VERSION).writeVarLong(number).writeString(clusterId);
+    writer
+        .writeInt(FORMAT_VERSION)
+        .writeVarLong(number)
+        .writeString(clusterId)
+        .writeLong(bootstrapId);
     writer.writeList(
         shards,
         (shard, output) -> {
@@ -69,6 +82,7 @@ public record Snapshot(int number, String clusterId, List<Shard> shards, List<Te
     return new Snapshot(
         reader.readVarInt(),
         reader.readString(),
+        version >= 4 ? reader.readLong() : 0,
         reader.readList(
             input ->
                 new Shard(

@@ -9,8 +9,10 @@ import io.gemlog.protocol.snapshot.SnapshotInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -25,6 +27,11 @@ final class SnapshotCopier {
   private final Progress progress;
   private final LogName name;
   private final Map<SnapshotInfo, Long> offsetsByInfo = new HashMap<>();
+
+  /**
+   * The snapshots that a read did not find. One that a later state still lists was not replaced.
+   */
+  private final Set<SnapshotInfo> absentSnapshots = new HashSet<>();
 
   SnapshotCopier(BackupClient client, FrameWriter data, Progress progress, LogImage previous) {
     this.client = client;
@@ -50,13 +57,18 @@ final class SnapshotCopier {
     return current;
   }
 
-  /** Returns the copies of the snapshots in {@code state}, without those that a salvage lost. */
+  /**
+   * Returns the copies of the snapshots in {@code state}, without those whose bytes the cluster
+   * lacks.
+   */
   List<LogImage.StoredSnapshot> listCopies(LogState state) {
     List<LogImage.StoredSnapshot> copies = new ArrayList<>();
     for (SnapshotInfo info : new SnapshotCatalog(state.properties()).listSnapshots()) {
       Long offset = offsetsByInfo.get(info);
       if (offset != null) {
         copies.add(new LogImage.StoredSnapshot(info, offset));
+      } else {
+        progress.addMissingSnapshot(name, info);
       }
     }
     return copies;
@@ -79,7 +91,8 @@ final class SnapshotCopier {
     String log = name.toString();
     LogSlice slice = progress.acceptSealed(log, client.readSnapshot(log, info.getId())).join();
     if (!new SnapshotCatalog(slice.state().properties()).listSnapshots().contains(info)) {
-      return progress.isSealed(log);
+      // A delete of release 0.3.0 could remove the bytes of a snapshot and leave its row.
+      return progress.isSealed(log) || !absentSnapshots.add(info);
     }
     offsetsByInfo.put(info, data.getOffset());
     data.appendFrame(new EntryPage(name, slice.entries())::writeTo);

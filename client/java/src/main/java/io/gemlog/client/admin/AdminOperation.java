@@ -83,18 +83,15 @@ final class AdminOperation<T> {
     this.loop = context.loop();
   }
 
+  /** Passes on the highest view of the seeds and the controllers. */
   void fetchView(Consumer<ClusterView> next) {
-    fetchView(new FetchView(0, false), next);
-  }
 
-  /** Passes on the highest of the whole views with which the nodes answer {@code request}. */
-  void fetchView(Message request, Consumer<ClusterView> next) {
     discoverControllers(
         () -> {
           List<Address> nodes = context.getKnownNodes();
           exchangeMessages(
               nodes,
-              request,
+              new FetchView(0, false),
               reply -> false,
               result -> {
                 ClusterView view = new ClusterView();
@@ -104,7 +101,7 @@ final class AdminOperation<T> {
                 } else if (!result.getReplies(AdminResult.class).isEmpty()) {
                   fail(result.getReplies(AdminResult.class).get(0).text(), false);
                 } else {
-                  retryStep(() -> fetchView(request, next));
+                  retryStep(() -> fetchView(next));
                 }
               });
         });
@@ -209,7 +206,7 @@ final class AdminOperation<T> {
             context.tokenSupplier().get());
     new Exchange(
             loop,
-            bootstrapId,
+            this::isOutsideCluster,
             isFinal,
             () -> changeSent |= isChange(request),
             result -> {
@@ -219,6 +216,14 @@ final class AdminOperation<T> {
               }
             })
         .sendRequest(context.network(), context.tls(), nodes, hello, request);
+  }
+
+  /** The view of a copied cluster lists the original's servers, which the seeds do not. */
+  private boolean isOutsideCluster(Address address, Hello hello) {
+    return hello.findBootstrapMismatch(bootstrapId) != null
+        || (hello.history() != null
+            && hello.history().followsOtherControllers(context.controllers())
+            && !context.seeds().contains(address.withPartition(0)));
   }
 
   private void recordWaitReasons(Exchange.Result result) {

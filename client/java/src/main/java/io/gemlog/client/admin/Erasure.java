@@ -20,7 +20,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Repeats one {@link EraseData} until each server has completed it. Owned by the loop. */
+/**
+ * Repeats one {@link EraseData} until each server has completed it, and all then confirm that in
+ * one round. A server that has finished may still copy removed entries from one that has not, and
+ * then starts again. Owned by the loop.
+ */
 final class Erasure {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -28,7 +32,11 @@ final class Erasure {
   private final EventLoop loop;
   private final EraseData request;
   private final Map<Integer, Address> pendingServers = new LinkedHashMap<>();
+  private final Map<Integer, Address> allServers = new LinkedHashMap<>();
   private int serverCount;
+
+  /** Whether every server has completed the request, and none has withdrawn that since. */
+  private boolean confirming;
 
   private Erasure(AdminOperation<String> operation, EventLoop loop, long viewIndex) {
     this.operation = operation;
@@ -47,13 +55,18 @@ final class Erasure {
         return;
       }
       for (int partition = 0; partition < server.location().partitionCount(); partition++) {
-        erasure.pendingServers.put(
+        erasure.allServers.put(
             Partitions.getId(serverId, partition),
             server.location().address().withPartition(partition));
       }
     }
     erasure.serverCount = Set.copyOf(serverIds).size();
-    erasure.pollServers();
+    erasure.startRound();
+  }
+
+  private void startRound() {
+    pendingServers.putAll(allServers);
+    pollServers();
   }
 
   private void pollServers() {
@@ -66,13 +79,17 @@ final class Erasure {
         .replies()
         .forEach(
             (address, reply) -> handleReply(requireNonNull(result.hellos().get(address)), reply));
-    if (pendingServers.isEmpty()) {
+    if (!pendingServers.isEmpty()) {
+      confirming = false;
+      loop.schedule(POLL_INTERVAL_NANOS, this::pollServers);
+    } else if (!confirming) {
+      confirming = true;
+      startRound();
+    } else {
       operation.future.complete(
           "trimmed, deleted and moved data is erased on "
               + serverCount
               + (serverCount == 1 ? " server" : " servers"));
-    } else {
-      loop.schedule(POLL_INTERVAL_NANOS, this::pollServers);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ final class Exchange {
   }
 
   private final EventLoop loop;
-  private final long bootstrapId;
+  private final BiPredicate<Address, Hello> isOutsideCluster;
   private final Predicate<Message> isFinal;
   private final Runnable onRequestSent;
   private final Consumer<Result> callback;
@@ -67,12 +68,12 @@ final class Exchange {
   /** Creates an exchange that ends when all nodes have replied, or one reply {@code isFinal}. */
   Exchange(
       EventLoop loop,
-      long bootstrapId,
+      BiPredicate<Address, Hello> isOutsideCluster,
       Predicate<Message> isFinal,
       Runnable onRequestSent,
       Consumer<Result> callback) {
     this.loop = loop;
-    this.bootstrapId = bootstrapId;
+    this.isOutsideCluster = isOutsideCluster;
     this.isFinal = isFinal;
     this.onRequestSent = onRequestSent;
     this.callback = callback;
@@ -150,8 +151,7 @@ final class Exchange {
         handleRefusal(refusal.message(), refusal.code() == RefusalCode.FORBIDDEN);
       } else if (message instanceof Hello hello && hello.findVersionMismatch() != null) {
         handleRefusal(requireNonNull(hello.findVersionMismatch()), /* permanent= */ true);
-      } else if (message instanceof Hello hello
-          && hello.findBootstrapMismatch(bootstrapId) != null) {
+      } else if (message instanceof Hello hello && isOutsideCluster.test(address, hello)) {
         onClose(false, "belongs to another cluster");
       } else if (message instanceof Hello hello) {
         result.hellos().put(address, hello);

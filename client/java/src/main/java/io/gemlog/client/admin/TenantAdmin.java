@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.protocol.Checks;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.TenantMessage.ChangeRules;
-import io.gemlog.protocol.message.TenantMessage.FetchRules;
 import io.gemlog.protocol.message.TenantMessage.GetPrefixStatus;
 import io.gemlog.protocol.message.TenantMessage.PrefixStatus;
 import io.gemlog.protocol.message.TenantMessage.RulesChanged;
@@ -265,8 +264,8 @@ public final class TenantAdmin {
     return admin.startOperation(
         timeout,
         operation ->
-            operation.fetchView(
-                new FetchRules(),
+            CurrentRules.fetchView(
+                operation,
                 view ->
                     operation.future.complete(
                         view.getTenantRules()

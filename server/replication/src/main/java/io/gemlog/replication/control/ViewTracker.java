@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A server's view of the cluster: applies changes from any source, and passes them on. */
@@ -39,6 +40,13 @@ public final class ViewTracker {
 
   public ClusterView getView() {
     return view;
+  }
+
+  /** Returns the published and the configured controllers. */
+  public List<Address> listControllers() {
+    return Stream.concat(view.getControllers().stream(), configuredControllers.stream())
+        .distinct()
+        .toList();
   }
 
   void setStoredView(@Nullable LongFunction<StoredView> stored) {

@@ -40,6 +40,11 @@ public final class Eraser {
   private long passStartNanos;
   private ErasureStatus status;
 
+  /** The count of repairs whose blocks the latest completed pass has searched. */
+  private long erasedRepairCount;
+
+  private long searchedRepairCount;
+
   public Eraser(
       EventLoop loop,
       Store store,
@@ -51,7 +56,7 @@ public final class Eraser {
     this.segments = segments;
     this.groupCommit = groupCommit;
     this.compactor = compactor;
-    status = new ErasureStatus(0, loop.getNanoTime(), List.of());
+    status = new ErasureStatus(0, loop.getNanoTime(), List.of(), /* repairedSincePass= */ false);
   }
 
   public void schedulePasses(long erasureNanos) {
@@ -72,7 +77,13 @@ public final class Eraser {
   }
 
   public ErasureStatus getStatus() {
-    return status;
+    return store.damage.getRepairCount() == erasedRepairCount
+        ? status
+        : new ErasureStatus(
+            status.completedPass(),
+            status.startNanos(),
+            status.quarantinedFiles(),
+            /* repairedSincePass= */ true);
   }
 
   private void startRequestedPass() {
@@ -112,6 +123,7 @@ public final class Eraser {
               /* mergeRequested= */ false,
               () -> {
                 if (search.isComplete() && store.damage.getRepairCount() == checkpointRepairCount) {
+                  searchedRepairCount = checkpointRepairCount;
                   waitForPropertyMerge(requestPropertyMerge());
                 } else {
                   eraseSegments();
@@ -177,7 +189,10 @@ public final class Eraser {
           LOG.info(
               "Erased trimmed and deleted data in {} ms",
               TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - passStartNanos));
-          status = new ErasureStatus(startedPass, passStartNanos, quarantinedFiles);
+          status =
+              new ErasureStatus(
+                  startedPass, passStartNanos, quarantinedFiles, /* repairedSincePass= */ false);
+          erasedRepairCount = searchedRepairCount;
           startRequestedPass();
         });
   }

@@ -17,6 +17,19 @@ import picocli.CommandLine.Command;
 final class AdminEraseCommand extends AdminCommand.ChangeCommand {
   @Override
   CompletableFuture<String> requestChange(AdminClient admin, StandardStreams streams) {
+    List<Integer> serverIds = listServers(admin, streams);
+    while (true) {
+      String result = admin.eraseRemovedData(serverIds, getWaitLimit(clientOptions)).join();
+      // A server that has joined meanwhile may have copied removed entries.
+      List<Integer> erasedIds = serverIds;
+      serverIds = listServers(admin, streams);
+      if (erasedIds.containsAll(serverIds)) {
+        return CompletableFuture.completedFuture(result);
+      }
+    }
+  }
+
+  private static List<Integer> listServers(AdminClient admin, StandardStreams streams) {
     List<Integer> serverIds = new ArrayList<>();
     for (ClusterStatus.ServerStatus server : admin.getStatus().join().servers()) {
       String name = ServerInfo.formatId(server.info().id());
@@ -30,6 +43,6 @@ final class AdminEraseCommand extends AdminCommand.ChangeCommand {
       }
       serverIds.add(server.info().id());
     }
-    return admin.eraseRemovedData(serverIds, getWaitLimit(clientOptions));
+    return serverIds;
   }
 }

@@ -52,6 +52,12 @@ public final class BackupCommand {
           streams.printDiagnostic(
               "log=" + name + " has the entries that follow a gap in a salvaged log");
         }
+        if (progress.describeMissingSnapshots() != null) {
+          streams.printDiagnostic(
+              "omitted "
+                  + progress.describeMissingSnapshots()
+                  + ", whose bytes the cluster no longer has");
+        }
         if (progress.getSealedLogCount() > 0) {
           streams.printDiagnostic(
               "sealedLogCount=%d: the cluster may have lost entries of these logs, and the backup does not mark them"

@@ -6,12 +6,14 @@ import io.gemlog.cli.console.StandardStreams;
 import io.gemlog.cluster.Directories;
 import io.gemlog.cluster.NodeId.Role;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.Failures;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.replication.witness.Segment;
 import io.gemlog.replication.witness.SegmentCallback;
 import io.gemlog.replication.witness.Segments;
 import io.gemlog.runtime.Disk;
@@ -28,8 +30,12 @@ import io.gemlog.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Parameters;
 
 /**
@@ -41,8 +47,11 @@ final class DumpCommand extends NodeCommand {
   @Parameters(paramLabel = "SHARD", description = "A shard number from 'admin status'.")
   private int shard;
 
-  /** Fails when the storage or its event loop does. */
-  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  /** Fails when the storage or the event loop of the current partition does. */
+  private CompletableFuture<Void> failure = new CompletableFuture<>();
+
+  /** The shards of which the partitions so far hold a replica or a segment. */
+  private final SortedSet<Integer> storedShards = new TreeSet<>();
 
   DumpCommand() {
     super(Role.SERVER, SERVER_SETTINGS, DataServer::start);
@@ -55,19 +64,34 @@ final class DumpCommand extends NodeCommand {
     if (!DiskStorage.isFormatted(directory)) {
       throw new IOException("data-directory=" + directory + " is not that of a server");
     }
+    List<String> errors = new ArrayList<>();
     for (int partition = 0;
         partition < PartitionLayout.countStoredPartitions(directory);
         partition++) {
       Path partitionDirectory = PartitionLayout.getDirectory(directory, partition);
-      if (DiskStorage.isFormatted(partitionDirectory)) {
-        printPartition(
-            partitionDirectory, PartitionedServer.selectSettings(settings, partition), streams);
+      try {
+        if (DiskStorage.isFormatted(partitionDirectory)) {
+          printPartition(
+              partitionDirectory, PartitionedServer.selectSettings(settings, partition), streams);
+        }
+      } catch (IOException | CompletionException e) {
+        // The other partitions may hold the shard intact.
+        errors.add("partition=%d: %s".formatted(partition, Failures.unwrapFailure(e).getMessage()));
       }
+    }
+    if (!errors.isEmpty()) {
+      throw new IOException(String.join("; ", errors));
+    }
+    if (!storedShards.contains(shard)) {
+      throw new IOException(
+          "data-directory=%s holds nothing of shard=%d. If that was split off after the server stopped, dump its ancestor among shards=%s"
+              .formatted(directory, shard, storedShards));
     }
   }
 
   private void printPartition(Path directory, Settings settings, StandardStreams streams)
       throws IOException {
+    failure = new CompletableFuture<>();
     Path temporaryDirectory = Files.createTempDirectory("gemlog-dump");
     try (LocalDisk original = LocalDisk.open(directory, failure::completeExceptionally);
         LocalDisk temporary = LocalDisk.open(temporaryDirectory, failure::completeExceptionally)) {
@@ -87,6 +111,9 @@ final class DumpCommand extends NodeCommand {
               loop,
               result ->
                   result.complete(DiskStorage.open(new NodeContext(loop, loop, disk, settings))));
+      List<Integer> keys =
+          callOnLoop(loop, result -> result.complete(List.copyOf(storage.getShards())));
+      keys.forEach(key -> storedShards.add(Segment.getShardOfKey(key)));
       printReplica(
           loop, callOnLoop(loop, result -> result.complete(storage.openShard(shard))), printer);
       printSegments(

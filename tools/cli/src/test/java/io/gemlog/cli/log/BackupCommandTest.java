@@ -11,6 +11,7 @@ import io.gemlog.backup.Progress;
 import io.gemlog.backup.Snapshot;
 import io.gemlog.cli.ClusterExtension;
 import io.gemlog.cli.CommandResult;
+import io.gemlog.cli.RawConnection;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.FencedException;
@@ -31,10 +32,21 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.codec.ByteReader;
+import io.gemlog.protocol.codec.Checksums;
+import io.gemlog.protocol.message.ClientMessage.ListLogs;
+import io.gemlog.protocol.message.ClientMessage.Refusal;
+import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.protocol.snapshot.SnapshotId;
+import io.gemlog.protocol.snapshot.SnapshotInfo;
 import io.gemlog.protocol.tenant.QuotaLimits;
 import io.gemlog.protocol.tenant.TenantRule;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -55,6 +67,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupCommandTest {
   private static final LogProperties CLOSED = LogProperties.of(Map.of("closed", "true"));
   private static final int SMALL_LOG_COUNT = 5_000;
+  private static final int FRAME_HEADER_BYTES = 8;
 
   @TempDir private Path directory;
   private final List<AutoCloseable> resources = new ArrayList<>();
@@ -332,9 +345,36 @@ class BackupCommandTest {
   }
 
   @Test
-  void exportRefusesAClusterThatHasReusedNumbers() throws IOException {
+  void exportRefusesARecreatedCluster() throws IOException {
     client.appendBatch("log", Collections.nCopies(3, new byte[100_000])).join();
     runBackup(source, "export").assertSuccess();
+    recreateSource();
+    verifyAgainstSource().assertFailure(1, "was recreated", "in the backup");
+    BackupClient recreated = connect(source);
+    // Nothing but its identity shows that this log is not the exported one.
+    recreated.appendBatch("log", Collections.nCopies(4, encode("new"))).join();
+    recreated.trim("log", 4).join();
+    runBackup(source, "export").assertFailure(1, "was recreated", "new directory");
+    assertThat(verifyFiles().assertSuccess()).contains("snapshot=1 ");
+  }
+
+  @Test
+  void exportRefusesAClusterThatHasReusedNumbers() throws IOException {
+    // A manifest of release 0.3.0 has no bootstrap id, so only the entries can show the difference.
+    client.appendBatch("log", Collections.nCopies(3, new byte[100_000])).join();
+    runBackup(source, "export").assertSuccess();
+    eraseBootstrapId(backup.resolve("snapshot-1/manifest"));
+    recreateSource();
+    verifyAgainstSource().assertFailure(1, "in the backup");
+    BackupClient recreated = connect(source);
+    for (int entryCount : List.of(3, 1)) {
+      recreated.appendBatch("log", Collections.nCopies(entryCount, encode("new"))).join();
+      runBackup(source, "export").assertFailure(1, "entryNumber=3 of log=log", "new directory");
+    }
+    assertThat(verifyFiles().assertSuccess()).contains("snapshot=1 ");
+  }
+
+  private void recreateSource() throws IOException {
     source.kill();
     for (LocalNode node : source.getNodes()) {
       Directories.deleteTree(node.getDataDirectory());
@@ -348,20 +388,76 @@ class BackupCommandTest {
             "--timeout=60",
             "--directory=" + source.getDirectory())
         .assertSuccess();
-    CommandResult.runCommand(
-            "backup",
-            "verify",
-            backup.toString(),
-            "--timeout=60",
-            "--bootstrap=" + source.getServer(1).getAddress())
-        .assertFailure(1, "in the backup");
-    BackupClient recreated = connect(source);
+  }
 
-    for (int entryCount : List.of(3, 1)) {
-      recreated.appendBatch("log", Collections.nCopies(entryCount, encode("new"))).join();
-      runBackup(source, "export").assertFailure(1, "entryNumber=3 of log=log", "new directory");
+  private CommandResult verifyAgainstSource() {
+    return CommandResult.runCommand(
+        "backup",
+        "verify",
+        backup.toString(),
+        "--timeout=60",
+        "--bootstrap=" + source.getServer(1).getAddress());
+  }
+
+  private void eraseBootstrapId(Path manifest) throws IOException {
+    byte[] frame = Files.readAllBytes(manifest);
+    ByteReader reader = new ByteReader(frame);
+    reader.skipBytes(FRAME_HEADER_BYTES + Integer.BYTES);
+    reader.readVarInt();
+    reader.readString();
+    ByteBuffer bytes =
+        ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN).putLong(reader.getOffset(), 0);
+    bytes.putInt(
+        Integer.BYTES,
+        Checksums.computeCrc32c(frame, FRAME_HEADER_BYTES, frame.length - FRAME_HEADER_BYTES));
+    Files.write(manifest, frame);
+  }
+
+  /** A delete of release 0.3.0 could remove a snapshot's bytes, and leave the log with its row. */
+  @Test
+  void exportOmitsASnapshotWhoseBytesAreGone() throws Exception {
+    client.append("doc", encode("a")).join();
+    client.putNamedSnapshot("doc", "kept", LogCursor.ofEntryNumber(1), encode("a")).join();
+    client.putNamedSnapshot("doc", "stale", LogCursor.ofEntryNumber(1), encode("a")).join();
+    InvocationHandler hidingHandler =
+        (_, method, arguments) ->
+            method.getName().equals("readSnapshot")
+                    && ((SnapshotId) arguments[1]).name().equals("stale")
+                ? client.readSnapshot("doc", SnapshotId.ofName("absent"))
+                : method.invoke(client, arguments);
+    var hidingClient =
+        (BackupClient)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {BackupClient.class}, hidingHandler);
+    Progress progress = new Progress();
+
+    new BackupExport(
+            hidingClient,
+            () -> source.connectAdmin(ClusterExtension.TIMEOUT),
+            new BackupDirectory(backup),
+            progress)
+        .exportCluster();
+
+    assertThat(progress.describeMissingSnapshots()).contains("snapshotCount=1", "stale");
+    LocalCluster target = startCluster(1, 1);
+    runBackup(target, "restore").assertSuccess();
+    runBackup(target, "verify").assertSuccess();
+    assertThat(connect(target).listSnapshots("doc").join())
+        .extracting(SnapshotInfo::name)
+        .containsExactly("kept");
+  }
+
+  @Test
+  void commandOfVersion2CannotListTheNamesToExport() throws IOException {
+    try (RawConnection connection = RawConnection.open(source.getServer(1).getAddress())) {
+      connection.send(new Hello(2, source.getClusterId(), Role.CLIENT, 1, 0, 0, ""));
+      connection.receive(Hello.class);
+      connection.send(
+          new ListLogs(1, 0, "", null, 1, /* includeDeleted= */ true, /* sortedAfter= */ null));
+
+      assertThat(connection.receive(Refusal.class).message())
+          .contains("upgrade the gemlog command");
     }
-    assertThat(verifyFiles().assertSuccess()).contains("snapshot=1 ");
   }
 
   @Test

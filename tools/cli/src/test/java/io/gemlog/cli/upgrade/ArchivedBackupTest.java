@@ -10,6 +10,7 @@ import io.gemlog.cluster.TemporaryCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +25,7 @@ final class ArchivedBackupTest {
   @TempDir private Path backup;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void restoresEveryLog(String release) throws IOException {
     DirectoryFiles.extractArchive(ARCHIVE_DIRECTORY.resolve(release + ".zip"), backup);
     try (TemporaryCluster target = TemporaryCluster.start(1, 1);
@@ -39,6 +40,27 @@ final class ArchivedBackupTest {
       assertThat(readEntries(client, "log/0")).containsExactly("1=a", "2=b");
       assertThat(readEntries(client, "log/1")).containsExactly("2=b");
       assertThat(client.append("log/2", new byte[0]).join().lastEntryNumber()).isEqualTo(3);
+    }
+  }
+
+  /** The log "doc" had a snapshot of its trimmed entries, of which the backup has only the row. */
+  @Test
+  void backupWithoutItsSnapshotsFailsVerificationAndRestoresTheRest() throws IOException {
+    DirectoryFiles.extractArchive(ARCHIVE_DIRECTORY.resolve("0.3.0-by-0.2.0-command.zip"), backup);
+    try (TemporaryCluster target = TemporaryCluster.start(1, 1);
+        GemlogClient client =
+            target.getCluster().createClientBuilder().storesEntryNumbers(false).build()) {
+      String cluster = "--directory=" + target.getCluster().getDirectory();
+
+      CommandResult.runCommand("backup", "verify", backup.toString())
+          .assertFailure(1, "lacks snapshotCount=1", "log=doc");
+      for (String command : List.of("restore", "verify")) {
+        CommandResult.runCommand("backup", command, cluster, backup.toString())
+            .assertFailure(1, "lacks snapshotCount=1", "log=doc");
+      }
+
+      assertThat(client.list("").join()).hasSize(12);
+      assertThat(readEntries(client, "doc")).containsExactly("3=c");
     }
   }
 

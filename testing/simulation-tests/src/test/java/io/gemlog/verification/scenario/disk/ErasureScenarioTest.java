@@ -3,12 +3,14 @@ package io.gemlog.verification.scenario.disk;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.ClientMessage.EraseData;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.simulation.FileSearch;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.Incompressible;
+import io.gemlog.verification.scenario.MessageScript;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +80,26 @@ final class ErasureScenarioTest extends ShardScenario {
     runFor(ofSeconds(10));
 
     assertPending(erasure);
+  }
+
+  @Test
+  void erasureStartsAgainOnAServerThatReceivesAReplica() {
+    ClusterNode spare = listSpareServers().getFirst();
+    awaitResult(client.delete(SECRET_LOG));
+    var heldRequests =
+        List.of(primary, backup1, backup2).stream()
+            .map(member -> messages.select(EraseData.class).to(member).drop())
+            .toList();
+    var erasure = cluster.getAdmin().eraseRemovedData(SERVER_IDS, ofSeconds(100));
+    runFor(ofSeconds(10));
+    awaitResult(cluster.getAdmin().drain(backup2.getId()));
+    waitUntil(() -> getMembers().contains(spare));
+    assertThat(holdsSecret(spare)).isTrue();
+    heldRequests.forEach(MessageScript.Selection::stopDropping);
+
+    awaitResult(erasure);
+
+    assertThat(cluster.getServers()).noneMatch(ErasureScenarioTest::holdsSecret);
   }
 
   @Test

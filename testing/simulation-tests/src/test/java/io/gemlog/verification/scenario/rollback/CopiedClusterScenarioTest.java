@@ -2,15 +2,19 @@ package io.gemlog.verification.scenario.rollback;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.controller.Controller;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
+import io.gemlog.protocol.tenant.QuotaLimits;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.server.DataServer;
 import io.gemlog.simulation.SimulatedMachine;
+import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.util.LinkedHashMap;
@@ -57,6 +61,62 @@ final class CopiedClusterScenarioTest extends ShardScenario {
     assertThat(append("later").copyCount()).isEqualTo(3);
     assertEntries("a", "original", "later");
     assertThat(awaitResult(cluster.getAdmin().getView()).getIndex()).isEqualTo(before.getIndex());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 30", "2, 30"})
+  void clientOfAPartlyStartedCopyStaysAwayFromTheOriginal(
+      int controllerCount, int laterChangeCount) {
+    for (int index = 0; index < laterChangeCount; index++) {
+      awaitResult(
+          cluster.getAdmin().getTenants().setQuota(index + "/", new QuotaLimits(1L, null, null)));
+    }
+    for (ClusterNode controller : cluster.getControllers().subList(0, controllerCount)) {
+      startCopy(controller, copies.get(controller));
+    }
+    startCopy(backup1, copies.get(backup1));
+    GemlogClient copyClient = createCaller(List.of(getAddress(copies.get(backup1)))).client();
+    var append = copyClient.append(LOG, encode("copy"));
+    runFor(ofSeconds(10));
+    startCopy(primary, copies.get(primary));
+    startCopy(backup2, copies.get(backup2));
+
+    assertEntryNumber(append, 2);
+    assertEntries("a");
+  }
+
+  @Test
+  void erasureOfACopyDoesNotCountTheOriginalsServers() {
+    cluster.getControllers().forEach(controller -> startCopy(controller, copies.get(controller)));
+    startCopy(backup1, copies.get(backup1));
+    runFor(ofSeconds(5));
+    SimulatedProcess operator = simulation.addMachine("operator-of-copy").startProcess();
+    var admin =
+        new AdminClient(
+            operator,
+            operator.getNetwork(),
+            List.of(getAddress(copies.get(backup1))),
+            ofSeconds(30));
+
+    var erasure = admin.eraseRemovedData(List.of(primary.getId()), ofSeconds(20));
+
+    assertThatThrownBy(() -> awaitResult(erasure))
+        .hasMessageContaining("belongs to another cluster");
+  }
+
+  @Test
+  void clientFollowsItsBootstrapAddressesAfterAllControllersHaveMoved() {
+    cluster.getNodes().forEach(this::powerOff);
+    for (ClusterNode controller : cluster.getControllers()) {
+      copies.get(controller).getDisk().restoreSnapshot(controller.getDisk().takeSnapshot());
+      startCopy(controller, copies.get(controller));
+    }
+    for (ClusterNode server : cluster.getServers()) {
+      server.setSettings(server.getSettings().with(NodeSettings.CONTROLLERS, COPIED_CONTROLLERS));
+      restart(server);
+    }
+
+    assertThat(append("b").lastEntryNumber()).isEqualTo(2);
   }
 
   @Test
