@@ -22,6 +22,7 @@ beforeEach(() => {
 });
 
 const isWrite = (head: Head) => head[":method"] !== "GET";
+const isRegistration = (head: Head) => head["producer-seq"] === "0";
 
 /**
  * Runs `call`, of which the first request that `matches` has `fault`. The result delivers a held
@@ -56,8 +57,7 @@ test.each([
       await client.append(log, "old");
       await client.delete(log);
     }
-    const isRegistration = (head: Head) =>
-      head["producer-epoch"] === (hasPredecessor ? "2" : "1");
+
     const { deliverDuplicate } = await runWithFault(
       (writer) => writer.append(log, "a"),
       request === "append" ? isAppend : isRegistration,
@@ -109,13 +109,14 @@ test("a late discardSnapshot spares a later version with its name and position, 
   expect(await readVersion("discard")).toBe("second");
 });
 
-test("discardSnapshot of an absent version is unknown while an attempt is unanswered", async () => {
+test("a late discardSnapshot of an absent version spares a later one", async () => {
   await client.append("absent", "a");
-  await runWithFault((writer) =>
-    expect(
-      writer.discardSnapshot("absent", { name: "v", at: 1 }),
-    ).rejects.toMatchObject({ name: "OutcomeUnknownError" }),
+  const { deliverDuplicate } = await runWithFault((writer) =>
+    writer.discardSnapshot("absent", { name: "v", at: 1 }),
   );
+  await client.putSnapshot("absent", 1, "later", { name: "v" });
+  await deliverDuplicate();
+  expect(await readVersion("absent")).toBe("later");
 });
 
 test("a late setRetention does not replace a later one", async () => {
@@ -134,21 +135,13 @@ test("a late setRetention does not replace a later one", async () => {
   expect(response.headers.get("gemlog-retain-entries")).toBeNull();
 });
 
-test.each([0, 1])(
-  "late request %i of a fence does not fence its caller",
-  async (requestIndex) => {
-    const log = `fence-${requestIndex}`;
-    let requestCount = 0;
-    const { result: writerEpoch, deliverDuplicate } = await runWithFault(
-      (writer) => writer.fence(log),
-      () => requestCount++ === requestIndex,
-    );
-
-    await deliverDuplicate();
-
-    await client.append(log, "a", { writerEpoch });
-  },
-);
+test("a late fence does not fence its caller", async () => {
+  const { result: writerEpoch, deliverDuplicate } = await runWithFault(
+    (writer) => writer.fence("fence"),
+  );
+  await deliverDuplicate();
+  await client.append("fence", "a", { writerEpoch });
+});
 
 test("a late setQuota does not replace a later one", async () => {
   const { deliverDuplicate } = await runWithFault((writer) =>

@@ -19,11 +19,20 @@ export type Fault =
 /** Matches a request that appends entries. */
 export const isAppend = (head: Head) => Number(head["producer-seq"]) > 0;
 
+function replaceHeaders(message: ArrayBuffer, headers: Head): Uint8Array {
+  const { kind, requestId, head, body } = decodeMessage(message);
+  return encodeMessage(kind, requestId, { ...head, ...headers }, body);
+}
+
 /** Forwards the WebSockets of clients to one server, and injects faults into single requests. */
 export class FaultProxy {
   injectedCount = 0;
+  /** Removed from each request, as by an earlier release of the client. */
+  omittedHeader?: string;
+  /** Added to the clock in the server's greeting. */
+  clockLeadMillis = 0;
   private readonly rules: { fault: Fault; matches(head: Head): boolean }[] = [];
-  private readonly heldRequests: ArrayBuffer[] = [];
+  private readonly heldRequests: (ArrayBuffer | Uint8Array)[] = [];
   private readonly server = new WebSocketServer({
     host: "127.0.0.1",
     port: 0,
@@ -48,6 +57,11 @@ export class FaultProxy {
   /** Applies `fault` to the next request that `matches`. */
   injectFault(fault: Fault, matches = isAppend): void {
     this.rules.push({ fault, matches });
+  }
+
+  /** Keeps the open connections. */
+  refuseConnections(): void {
+    this.online = false;
   }
 
   setOnline(online: boolean): void {
@@ -88,8 +102,12 @@ export class FaultProxy {
       socket.on("error", () => peer.terminate());
     }
     const faults = new Map<number, Fault | undefined>();
-    client.on("message", (data: ArrayBuffer) => {
-      const { requestId, head } = decodeMessage(data);
+    client.on("message", (original: ArrayBuffer) => {
+      const { requestId, head } = decodeMessage(original);
+      const data =
+        head && this.omittedHeader
+          ? replaceHeaders(original, { [this.omittedHeader]: undefined })
+          : original;
       const fault = head && this.takeFault(head);
       if (fault) {
         faults.set(requestId, fault);
@@ -112,7 +130,11 @@ export class FaultProxy {
       }
     });
     upstream.on("message", (data: ArrayBuffer) => {
-      if (faults.get(decodeMessage(data).requestId) !== "drop-response") {
+      const { kind, requestId, head } = decodeMessage(data);
+      if (kind === MessageKind.Hello) {
+        const clockMillis = Number(head!.clockMillis) + this.clockLeadMillis;
+        client.send(replaceHeaders(data, { clockMillis: String(clockMillis) }));
+      } else if (faults.get(requestId) !== "drop-response") {
         client.send(data);
       }
     });

@@ -22,6 +22,9 @@ interface QueuedAppend extends Append {
   reject(error: Error): void;
 }
 
+/** A write other than an append. It never rejects. */
+type Task = () => Promise<void>;
+
 interface Batch {
   /** The appends that are not aborted. */
   awaited: Set<QueuedAppend>;
@@ -31,9 +34,9 @@ interface Batch {
 
 const MAX_BATCH_BYTES = 256 << 10;
 
-/** The incomplete appends to one log, in call order. Those that arrive during one write form the next. */
+/** The incomplete writes to one log, in call order. The appends that arrive during one write form the next. */
 export class AppendQueue {
-  private readonly appends = new Set<QueuedAppend>();
+  private readonly writes = new Set<QueuedAppend | Task>();
   private batch?: Batch;
   private running = false;
 
@@ -48,18 +51,34 @@ export class AppendQueue {
   ): Promise<EntryRange | undefined> {
     return new Promise((resolve, reject) => {
       const queued = { ...append, resolve, reject };
-      this.appends.add(queued);
+      this.addWrite(queued);
       addAbortListener(signal, (reason) => this.abortAppend(queued, reason));
-      if (!this.running) {
-        this.running = true;
-        queueMicrotask(() => void this.sendBatches());
-      }
     });
+  }
+
+  /** Runs `write` in its turn, from when it must handle `signal` itself. */
+  addTask<T>(write: () => Promise<T>, signal: AbortSignal): Promise<T> {
+    return new Promise((resolve, reject) => {
+      const task = () => write().then(resolve, reject);
+      this.addWrite(task);
+      addAbortListener(
+        signal,
+        (reason) => this.writes.delete(task) && reject(reason),
+      );
+    });
+  }
+
+  private addWrite(write: QueuedAppend | Task): void {
+    this.writes.add(write);
+    if (!this.running) {
+      this.running = true;
+      queueMicrotask(() => void this.sendWrites());
+    }
   }
 
   /** A batch that may take effect must keep its content. Any other is rebuilt without `append`. */
   private abortAppend(append: QueuedAppend, reason: Error): void {
-    this.appends.delete(append);
+    this.writes.delete(append);
     if (!this.batch?.awaited.delete(append)) {
       return append.reject(reason);
     }
@@ -71,11 +90,17 @@ export class AppendQueue {
     }
   }
 
-  private async sendBatches(): Promise<void> {
-    while (this.appends.size > 0) {
-      await this.sendBatch(this.selectBatch());
+  private async sendWrites(): Promise<void> {
+    while (this.writes.size > 0) {
+      const [first] = this.writes;
+      if (typeof first === "function") {
+        this.writes.delete(first);
+        await first();
+      } else {
+        await this.sendBatch(this.selectBatch());
+        this.batch = undefined;
+      }
     }
-    this.batch = undefined;
     this.running = false;
     this.onIdle();
   }
@@ -86,7 +111,10 @@ export class AppendQueue {
     let sizeBytes = 0;
     let entryCount = 0;
     let conditional = false;
-    for (const append of this.appends) {
+    for (const append of this.writes) {
+      if (typeof append === "function") {
+        break;
+      }
       sizeBytes += append.body.length;
       entryCount += append.entryCount;
       conditional ||= append.expectedLastEntryNumber !== undefined;
@@ -137,6 +165,6 @@ export class AppendQueue {
       const outcome = attempts.getOutcome(toError(error));
       awaited.forEach((append) => append.reject(outcome));
     }
-    awaited.forEach((append) => this.appends.delete(append));
+    awaited.forEach((append) => this.writes.delete(append));
   }
 }

@@ -1,22 +1,32 @@
 import { AppendQueue } from "./append-queue.js";
-import { formatTarget } from "./http-api.js";
+import {
+  formatTarget,
+  type HttpRequest,
+  type HttpResponse,
+} from "./http-api.js";
 import { Producer, ProducerIdentity } from "./producer.js";
 import type { Requester } from "./requester.js";
+import { raceAbort } from "./timing.js";
 import type { LogAddress } from "./types.js";
+import { WriteSender } from "./write-sender.js";
 
 /** An idle queue saves its next append the round trip that starts an epoch. */
 const MAX_IDLE_QUEUES = 1000;
 
-/** The queue of each log with incomplete or recent appends. */
+/** The queue of each log with incomplete or recent writes. */
 export class AppendQueues {
   private readonly identity = new ProducerIdentity();
   private readonly queuesByTarget = new Map<string, AppendQueue>();
   /** Least recently used first. */
   private readonly idleTargets = new Set<string>();
 
-  constructor(private readonly requester: Requester) {}
+  private readonly sender: WriteSender;
 
-  /** The caller must add an append at once. */
+  constructor(private readonly requester: Requester) {
+    this.sender = new WriteSender(requester);
+  }
+
+  /** The caller must add an append or a task at once. */
   getQueue(log: LogAddress): AppendQueue {
     // Two producers of one log would fence each other.
     const target = formatTarget(
@@ -24,12 +34,34 @@ export class AppendQueues {
     );
     const queue =
       this.queuesByTarget.get(target) ??
-      new AppendQueue(new Producer(this.requester, this.identity, target), () =>
-        this.markIdle(target),
+      new AppendQueue(
+        new Producer(this.requester, this.sender, this.identity, target),
+        () => this.markIdle(target),
       );
     this.queuesByTarget.set(target, queue);
     this.idleTargets.delete(target);
     return queue;
+  }
+
+  /** Sends a write other than an append, after the earlier ones to `log` and after `prerequisite`. */
+  queueWrite(
+    log: string,
+    request: HttpRequest,
+    signal: AbortSignal,
+    prerequisite = Promise.resolve(),
+  ): Promise<HttpResponse> {
+    return this.getQueue(log).addTask(async () => {
+      await raceAbort(prerequisite, signal);
+      return this.sender.sendWrite(formatTarget(log), {
+        createRequest: () => request,
+        signal,
+      });
+    }, signal);
+  }
+
+  /** Resolves when the incomplete writes to `log` have ended. */
+  awaitWrites(log: string, signal: AbortSignal): Promise<void> {
+    return this.getQueue(log).addTask(() => Promise.resolve(), signal);
   }
 
   private markIdle(target: string): void {

@@ -9,7 +9,6 @@ import type { Connection } from "./connection.js";
 import { Connector } from "./connector.js";
 import {
   checkInteger,
-  ConflictError,
   hasCode,
   RejectedError,
   toError,
@@ -19,7 +18,10 @@ import {
   checkCursor,
   encodeName,
   formatIdentity,
-  formatWriterEpoch,
+  addWriterEpoch,
+  checkSuccess,
+  findEarlierResult,
+  parseCreatedAfter,
   parseOffset,
   createForkRequest,
   createListRequest,
@@ -36,11 +38,11 @@ import { LogFollower } from "./log-follower.js";
 import { decodeText } from "./messages.js";
 import { checkOptions } from "./options.js";
 import { PresenceSession } from "./presence.js";
+
 import { createReadRequest } from "./read-request.js";
 import { Operations } from "./operations.js";
 import { Attempts, Requester } from "./requester.js";
 import {
-  bindToRevision,
   createRetentionRequest,
   createSnapshotListRequest,
   createSnapshotRequest,
@@ -100,7 +102,7 @@ const READ_OPTIONS = [
  * continue on another server when that one fails or is slow.
  *
  * A write resolves once it is durable, or fails with `ConflictError`, `RejectedError` or
- * `OutcomeUnknownError`.
+ * `OutcomeUnknownError`. The writes to one log take effect once, in call order.
  */
 export class GemlogClient {
   /** Revocations, quotas, usage and the deletion of prefixes. */
@@ -158,7 +160,7 @@ export class GemlogClient {
   }
 
   /**
-   * Appends exactly once, after this client's earlier appends to `log`, and creates an absent log.
+   * Appends exactly once, after this client's earlier writes to `log`, and creates an absent log.
    * The result is undefined if the entries are stored, but the response with their numbers was lost.
    */
   async append(
@@ -307,7 +309,7 @@ export class GemlogClient {
     return page.nextEntryNumber - 1;
   }
 
-  /** Removes the entries below `beforeEntryNumber`. It does not wait for incomplete appends. */
+  /** Removes the entries below `beforeEntryNumber`. */
   async trim(
     log: string,
     beforeEntryNumber: number,
@@ -315,33 +317,45 @@ export class GemlogClient {
   ): Promise<void> {
     checkOptions("trim", options, REQUEST_OPTIONS);
     checkInteger("beforeEntryNumber", beforeEntryNumber, 1);
-    // With a number beyond the end, a delayed attempt would remove later entries.
-    const nextEntryNumber = (await this.getLastEntryNumber(log, options)) + 1;
     const request = createTrimRequest(
       log,
-      Math.min(beforeEntryNumber, nextEntryNumber),
+      beforeEntryNumber,
       options?.createdAfter,
     );
-    await this.sendWrite(request, options);
+    checkSuccess(await this.queueWrite(log, request, options));
   }
 
-  /** Removes the log, if it exists. A repeated attempt never removes a later log of that name. It does not wait for incomplete appends. */
+  /** Removes the log, if it exists. A repeated attempt never removes a later log of that name. */
   async delete(log: string, options?: RequestOptions): Promise<void> {
     checkOptions("delete", options, REQUEST_OPTIONS);
-    await this.changeCurrentLog(log, { method: "DELETE" }, options, [
-      "not-found",
-      "deleted",
-    ]);
-  }
-
-  /** Makes the log refuse all appends, for good. It does not wait for incomplete appends. */
-  async closeLog(log: string, options?: RequestOptions): Promise<void> {
-    checkOptions("closeLog", options, REQUEST_OPTIONS);
-    await this.changeCurrentLog(
+    const response = await this.queueWrite(
       log,
-      { method: "POST", headers: { "stream-closed": "true" } },
+      {
+        method: "DELETE",
+        target: formatTarget(log),
+        headers: formatIdentity(options?.createdAfter),
+      },
       options,
     );
+    // Without that header, the name is absent, and reserved for its forks.
+    if (parseCreatedAfter(response.headers) > 0) {
+      checkSuccess(response);
+    }
+    checkSuccess(response, "not-found", "deleted");
+  }
+
+  /** Makes the log refuse all later appends, for good. */
+  async closeLog(log: string, options?: RequestOptions): Promise<void> {
+    checkOptions("closeLog", options, REQUEST_OPTIONS);
+    const request: HttpRequest = {
+      method: "POST",
+      target: formatPath(log),
+      headers: {
+        ...formatIdentity(options?.createdAfter),
+        "stream-closed": "true",
+      },
+    };
+    checkSuccess(await this.queueWrite(log, request, options));
   }
 
   /** Creates `target` as a copy of `source`, whole or not at all, and returns its last entry number. Repeating it changes nothing. */
@@ -351,11 +365,25 @@ export class GemlogClient {
     options?: ForkOptions,
   ): Promise<number> {
     checkOptions("fork", options, ["signal", "writerEpoch", "at"]);
-    const response = await this.sendWrite(
+    const request = addWriterEpoch(
       createForkRequest(source, target, options?.at),
       options,
     );
-    return parseOffset(response?.headers["stream-next-offset"]);
+    const response = await this.requests.runOperation(
+      (signal) =>
+        this.appendQueues.queueWrite(
+          target,
+          request,
+          signal,
+          this.appendQueues.awaitWrites(source, signal).catch(() => {}),
+        ),
+      options?.signal,
+    );
+    checkSuccess(response);
+    return (
+      findEarlierResult(response) ??
+      parseOffset(response.headers["stream-next-offset"])
+    );
   }
 
   /** Stores `data` for the entries through `at`, as a named version or in place of an earlier snapshot. It trims nothing. */
@@ -371,9 +399,12 @@ export class GemlogClient {
       "confirm",
     ]);
     const request = createSnapshotRequest("PUT", log, { ...options, at });
-    await this.sendConditionalWrite(
-      bindToRevision(log, { ...request, body: encodeSnapshot(data) }, options),
-      options,
+    checkSuccess(
+      await this.queueWrite(
+        log,
+        { ...request, body: encodeSnapshot(data) },
+        options,
+      ),
     );
   }
 
@@ -414,22 +445,8 @@ export class GemlogClient {
   /** Removes a snapshot, if it exists. A repeated attempt never removes one at another position. */
   async discardSnapshot(log: string, options?: SnapshotOptions): Promise<void> {
     checkOptions("discardSnapshot", options, SNAPSHOT_OPTIONS);
-    const { name, at, ...listOptions } = options ?? {};
-    const position =
-      at ??
-      (await this.listSnapshots(log, listOptions))
-        .filter((info) => info.name === name)
-        .at(-1);
-    if (position !== undefined) {
-      const request = createSnapshotRequest("DELETE", log, {
-        ...options,
-        at: position,
-      });
-      await this.sendConditionalWrite(
-        { ...bindToRevision(log, request, options), successCode: "not-found" },
-        options,
-      );
-    }
+    const request = createSnapshotRequest("DELETE", log, options ?? {});
+    checkSuccess(await this.queueWrite(log, request, options), "not-found");
   }
 
   /** Replaces the retention of an existing log. */
@@ -440,12 +457,12 @@ export class GemlogClient {
   ): Promise<void> {
     checkOptions("setRetention", retention, ["entries", "seconds"]);
     checkOptions("setRetention", options, REQUEST_OPTIONS);
-    const { createdAfter } = await this.read(log, { ...options, from: "end" });
-    const request = createRetentionRequest(log, retention, createdAfter);
-    await this.sendConditionalWrite(
-      bindToRevision(log, request, options),
-      options,
+    const request = createRetentionRequest(
+      log,
+      retention,
+      options?.createdAfter,
     );
+    checkSuccess(await this.queueWrite(log, request, options));
   }
 
   /** Returns a new epoch. From then on, every write to `log` needs it as `writerEpoch`, also after a delete. */
@@ -454,51 +471,35 @@ export class GemlogClient {
     options?: Pick<RequestOptions, "signal">,
   ): Promise<number> {
     checkOptions("fence", options, ["signal"]);
-    const path = `/v1/fence/${encodeName("log", log)}`;
-    const response = await this.sendConditionalWrite(
-      {
-        // The claims rise, so that of a delayed attempt is not above the result.
-        createRequest: (refusal) => ({
-          method: "POST",
-          target: `${path}?claim=${refusal?.headers["gemlog-next-writer-epoch"] ?? 0}`,
-        }),
-      },
+    const target = `/v1/fence/${encodeName("log", log)}`;
+    const response = await this.queueWrite(
+      log,
+      { method: "POST", target },
       options,
     );
-    return Number(response.headers["gemlog-writer-epoch"]);
+    checkSuccess(response);
+    return (
+      findEarlierResult(response) ??
+      Number(response.headers["gemlog-writer-epoch"])
+    );
   }
 
-  /** Restricts a request to the log that has the name now. Before its first entry, only its end tells it from a successor. */
-  private async changeCurrentLog(
+  /** Returns the response that decides the outcome of a write other than an append. */
+  private queueWrite(
     log: string,
-    { method, headers }: Omit<HttpRequest, "target">,
+    request: HttpRequest,
     options?: RequestOptions,
-    successCodes: RejectionCode[] = [],
-  ): Promise<void> {
-    for (;;) {
-      const { createdAfter, nextEntryNumber, cursor } = await this.read(log, {
-        ...options,
-        from: "end",
-      });
-      const request = {
-        method,
-        target: formatPath(log),
-        headers: {
-          ...headers,
-          ...formatIdentity(createdAfter),
-          "if-match":
-            nextEntryNumber === createdAfter + 1 ? `"${cursor}"` : undefined,
-        },
-      };
-      try {
-        await this.sendWrite(request, options, successCodes);
-        return;
-      } catch (error) {
-        if (!(error instanceof ConflictError)) {
-          throw error;
-        }
-      }
-    }
+  ): Promise<HttpResponse> {
+    return this.requests.runOperation(
+      (signal) =>
+        this.appendQueues.queueWrite(
+          log,
+          addWriterEpoch(request, options),
+          signal,
+        ),
+      options?.signal,
+      request.body?.length,
+    );
   }
 
   private sendConditionalWrite(
@@ -519,15 +520,11 @@ export class GemlogClient {
     successCodes: RejectionCode[] = [],
   ): Promise<HttpResponse | undefined> {
     const attempts = new Attempts();
-    const headers = {
-      ...request.headers,
-      ...formatWriterEpoch(options?.writerEpoch),
-    };
     try {
       return await this.requests.runOperation(
         (signal) =>
           this.requester.fetchSuccess({
-            createRequest: () => ({ ...request, headers }),
+            createRequest: () => request,
             signal,
             attempts,
           }),

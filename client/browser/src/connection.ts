@@ -20,6 +20,7 @@ export interface Hello {
   instanceId?: string;
   /** Absent if the server watches no others. */
   serverId?: string;
+  clockMillis?: string;
 }
 
 /** Sends a chunk on an open request, and resolves when that has had its turn on the socket. */
@@ -59,6 +60,7 @@ export class Connection implements MonitoredConnection {
   private readonly sendWindow: SendWindow;
   private readonly monitor: HealthMonitor;
   private resolveHello?: (hello: Hello) => void;
+  private clockOffsetMillis = 0;
   private lastRequestId = 0;
   private instanceId?: string;
   private serverId?: number;
@@ -252,6 +254,15 @@ export class Connection implements MonitoredConnection {
     return requestId;
   }
 
+  /** Estimates the cluster's clock. A page's own may be wrong by hours. */
+  getClockMillis(): number {
+    return performance.now() + this.clockOffsetMillis;
+  }
+
+  setClockMillis(clockMillis: number): void {
+    this.clockOffsetMillis = clockMillis - performance.now();
+  }
+
   /** Marks the connection as one on which a user is watching a log change. */
   recordActivity(): void {
     this.monitor.recordActivity();
@@ -268,6 +279,7 @@ export class Connection implements MonitoredConnection {
       case MessageKind.Hello:
         this.instanceId = message.head?.instanceId;
         this.serverId = Number(message.head?.serverId) || undefined;
+        this.setClockMillis(Number(message.head?.clockMillis ?? Date.now()));
         this.monitor.start();
         return this.resolveHello?.(message.head ?? {});
       case MessageKind.Ping:

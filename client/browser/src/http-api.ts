@@ -7,6 +7,7 @@ import {
   RejectedError,
   TrimmedError,
   type GemlogError,
+  type RejectionCode,
 } from "./errors.js";
 import {
   concatenateBytes,
@@ -52,6 +53,24 @@ const RETRYABLE_STATUSES = [408, 429, 500, 503, 504];
 
 export function isSuccess({ status }: HttpResponse): boolean {
   return status < 300;
+}
+
+/** Throws the error of `response`, unless it has one of `successCodes`. */
+export function checkSuccess(
+  response: HttpResponse,
+  ...successCodes: RejectionCode[]
+): void {
+  if (!isSuccess(response) && !hasCode(parseError(response), ...successCodes)) {
+    throw parseError(response);
+  }
+}
+
+/** Returns the last entry number or the epoch, if an earlier attempt has completed the write. */
+export function findEarlierResult({
+  headers,
+}: HttpResponse): number | undefined {
+  const result = headers["gemlog-write-result"];
+  return result === undefined ? undefined : Number(result);
 }
 
 export function isRetryable(response: HttpResponse): boolean {
@@ -129,6 +148,16 @@ export function formatWriterEpoch(writerEpoch: number | undefined): Head {
           checkInteger("writerEpoch", writerEpoch, 1),
         ),
       };
+}
+
+export function addWriterEpoch(
+  request: HttpRequest,
+  options?: { writerEpoch?: number },
+): HttpRequest {
+  return {
+    ...request,
+    headers: { ...request.headers, ...formatWriterEpoch(options?.writerEpoch) },
+  };
 }
 
 export function createListRequest(

@@ -3,19 +3,16 @@ import {
   formatIdentity,
   formatWriterEpoch,
   isSuccess,
-  parseCreatedAfter,
   parseError,
   type HttpRequest,
   type HttpResponse,
 } from "./http-api.js";
 import { type Attempts, type Requester } from "./requester.js";
+import { createRandomId, type WriteSender } from "./write-sender.js";
 
 /** The producer id of one client, and its epochs, which rise over all logs. */
 export class ProducerIdentity {
-  // randomUUID is missing from pages without TLS.
-  readonly id = btoa(
-    String.fromCharCode(...crypto.getRandomValues(new Uint8Array(15))),
-  );
+  readonly id = createRandomId();
   private lastEpoch = 0;
 
   createEpoch(): number {
@@ -51,11 +48,10 @@ export class Producer {
   private sequence = 0;
   /** Whether a write of this epoch has declared the log snapshotted. */
   private declaredSnapshotted = false;
-  /** The highest `createdAfter` that a refused registration has reported. */
-  private knownCreatedAfter = 0;
 
   constructor(
     private readonly requester: Requester,
+    private readonly sender: WriteSender,
     private readonly identity: ProducerIdentity,
     private readonly target: string,
   ) {}
@@ -64,7 +60,11 @@ export class Producer {
   async sendWrite(write: Write): Promise<HttpResponse> {
     try {
       for (;;) {
-        if (this.sequence === 0) {
+        // Only a registration has an id, which keeps an abandoned write from following this one.
+        if (
+          this.sequence === 0 ||
+          this.sender.hasUnansweredAttempt(this.target)
+        ) {
           await this.startEpoch(write);
         }
         const request = { ...this.createRequest(write), body: write.body };
@@ -88,32 +88,19 @@ export class Producer {
     }
   }
 
-  /**
-   * Each attempt has an epoch of its own, so that a delayed one cannot reopen an epoch that has entries.
-   * It also names a `createdAfter`, so that a delayed one cannot recreate the log after a delete.
-   */
+  /** Each attempt has an epoch of its own, so that a delayed one cannot reopen an epoch that has entries. */
   private async startEpoch(write: Write): Promise<void> {
-    for (;;) {
-      const createdAfter = write.createdAfter ?? this.knownCreatedAfter;
-      const response = await this.requester.fetchResponse({
-        signal: write.signal,
-        hedging: "ping",
-        createRequest: () => {
-          this.epoch = this.identity.createEpoch();
-          return this.createRequest({ ...write, createdAfter });
-        },
-      });
-      if (isSuccess(response)) {
-        break;
-      }
-      const actualCreatedAfter = parseCreatedAfter(response.headers);
-      if (
-        write.createdAfter !== undefined ||
-        actualCreatedAfter <= createdAfter
-      ) {
-        throw parseError(response);
-      }
-      this.knownCreatedAfter = actualCreatedAfter;
+    this.sequence = 0;
+    const response = await this.sender.sendWrite(this.target, {
+      signal: write.signal,
+      isRegistration: true,
+      createRequest: () => {
+        this.epoch = this.identity.createEpoch();
+        return this.createRequest(write);
+      },
+    });
+    if (!isSuccess(response)) {
+      throw parseError(response);
     }
     this.sequence = 1;
     this.declaredSnapshotted = false;

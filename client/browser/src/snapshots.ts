@@ -1,12 +1,10 @@
 /** Builds the requests for snapshots and retention, and parses their responses. */
 
-import type { ConditionalWrite } from "./conditional-write.js";
 import { checkInteger, RejectedError } from "./errors.js";
 import {
   encodeName,
   formatIdentity,
   formatPosition,
-  formatWriterEpoch,
   MAX_BODY_BYTES,
   parseCreatedAfter,
   parseFirstRetained,
@@ -43,35 +41,6 @@ export function createSnapshotRequest(
     method,
     target: `/v1/snapshot/${encodeName("log", log)}${query && "?"}${query}`,
     headers: formatIdentity(createdAfter),
-  };
-}
-
-/** Restricts a change of the snapshots or the retention of `log` to the revision that precedes it. */
-export function bindToRevision(
-  log: string,
-  request: HttpRequest,
-  options?: RequestOptions,
-): ConditionalWrite {
-  const headers = {
-    ...request.headers,
-    ...formatWriterEpoch(options?.writerEpoch),
-  };
-  return {
-    versionRequest: {
-      method: "GET",
-      target: `/v1/revision/${encodeName("log", log)}`,
-    },
-    createRequest: (response) => ({
-      ...request,
-      headers: {
-        // A successor counts from 0 again. The position of a put already excludes it.
-        ...(request.method === "DELETE" &&
-          formatIdentity(parseCreatedAfter(response!.headers))),
-        ...headers,
-        "gemlog-revision": response!.headers["gemlog-revision"],
-      },
-    }),
-    sizeBytes: request.body?.length,
   };
 }
 

@@ -29,6 +29,7 @@ public final class ClientBuilder {
   private int maxSubscriptions = 250_000;
   private int subscriptionBufferBytes = 256 << 10;
   private boolean chainConditionalWrites = true;
+  private boolean ordersMultiStepCalls = true;
   private boolean storesEntryNumbers = true;
 
   ClientBuilder(List<Address> bootstrapAddresses) {
@@ -129,6 +130,15 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * Sets whether the writes to a log wait for an earlier fork, fence or snapshot of it, which take
+   * several steps. The default is true. With false they can overtake it, which suits a gateway.
+   */
+  public ClientBuilder ordersMultiStepCalls(boolean ordersMultiStepCalls) {
+    this.ordersMultiStepCalls = ordersMultiStepCalls;
+    return this;
+  }
+
   /** Creates a client with a thread of its own. It connects at its first request. */
   public GemlogClient build() {
     return buildWithThread(toOptions(/* shedsLoad= */ true));
@@ -182,6 +192,7 @@ public final class ClientBuilder {
         maxSubscriptions,
         subscriptionBufferBytes,
         chainConditionalWrites,
+        ordersMultiStepCalls,
         shedsLoad);
   }
 

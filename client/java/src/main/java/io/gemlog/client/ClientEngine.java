@@ -33,6 +33,7 @@ final class ClientEngine implements ServerConnection.Listener {
   final Inbox inbox;
   final Router router;
   final RequestTimer timer;
+  final CallOrder callOrder;
 
   /** Set before the first request. */
   Consumer<ClusterDelta> viewListener = delta -> {};
@@ -53,10 +54,12 @@ final class ClientEngine implements ServerConnection.Listener {
     this.pool = new ConnectionPool(loop, network, options, view, this);
     this.router = new Router(pool, view, table, options.mayHaveForeignCursors());
     this.follower = new ViewFollower(pool, view, options.bootstrapAddresses());
-    this.timer = new RequestTimer(loop, router, this::describeWaitReason);
+
     this.coalescer = new Coalescer(loop);
     this.tickAlarm = new Alarm(loop, this::handleTick);
     this.inbox = new Inbox(loop, options, router, this::startRequest);
+    this.callOrder = new CallOrder(inbox, router);
+    this.timer = new RequestTimer(loop, router, callOrder, this::describeWaitReason);
   }
 
   /** Returns the id of the cluster that has answered. Only the loop may call this. */
@@ -72,7 +75,7 @@ final class ClientEngine implements ServerConnection.Listener {
     if (!tickAlarm.isSet()) {
       handleTick();
     }
-    router.routeRequest(request);
+    callOrder.addRequest(request);
     if (request instanceof Subscription subscription) {
       subscription.start();
     } else if (request instanceof FeedSubscription feed) {
@@ -108,6 +111,10 @@ final class ClientEngine implements ServerConnection.Listener {
   }
 
   private String describeWaitReason(Request request) {
+    String holdReason = callOrder.findWaitReason(request);
+    if (holdReason != null) {
+      return holdReason;
+    }
     return request.queue == null
         ? follower.describeWaitReason()
         : request.queue.describeWaitReason();
@@ -184,6 +191,7 @@ final class ClientEngine implements ServerConnection.Listener {
   private void stop(String message) {
     closeMessage = message;
     tickAlarm.cancel();
+    callOrder.forEachList(list -> list.forEach(held -> held.abort(Reason.CLOSED, message)));
     router.abortRequests(Reason.CLOSED, message);
     inbox.drainRequests();
     pool.close();

@@ -19,4 +19,5 @@ record ClientOptions(
     int maxSubscriptions,
     int subscriptionBufferBytes,
     boolean chainConditionalWrites,
+    boolean ordersMultiStepCalls,
     boolean shedsLoad) {}

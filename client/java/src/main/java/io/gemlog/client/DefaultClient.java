@@ -15,6 +15,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteId;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.WriterFence;
 import io.gemlog.protocol.feed.FeedPage;
@@ -26,9 +27,12 @@ import io.gemlog.protocol.snapshot.SnapshotId;
 import io.gemlog.protocol.snapshot.SnapshotInfo;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Flow;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and encodes each call on the caller's thread, and submits it to the engine. */
@@ -39,17 +43,28 @@ final class DefaultClient implements BackupClient {
   private final long timeoutNanos;
   private final Runnable loopCloser;
   private final long writerEpoch;
+  private final @Nullable RelayedCall relayedCall;
+
+  /** Whether this view serves the steps of a call that has a {@link Barrier}. */
+  private final boolean submitsSteps;
 
   DefaultClient(ClientEngine engine, Duration timeout, Runnable loopCloser) {
-    this(engine, timeout.toNanos(), loopCloser, WriterFence.NO_EPOCH);
+    this(engine, timeout.toNanos(), loopCloser, WriterFence.NO_EPOCH, null, false);
   }
 
   private DefaultClient(
-      ClientEngine engine, long timeoutNanos, Runnable loopCloser, long writerEpoch) {
+      ClientEngine engine,
+      long timeoutNanos,
+      Runnable loopCloser,
+      long writerEpoch,
+      @Nullable RelayedCall relayedCall,
+      boolean submitsSteps) {
     this.engine = engine;
     this.timeoutNanos = timeoutNanos;
     this.loopCloser = loopCloser;
     this.writerEpoch = writerEpoch;
+    this.relayedCall = relayedCall;
+    this.submitsSteps = submitsSteps;
   }
 
   static void checkTimeout(Duration timeout) {
@@ -76,14 +91,7 @@ final class DefaultClient implements BackupClient {
     return rejectIfInvalid(
         () -> {
           var append = new WriteOperation.Append(EntryBatch.of(entries), propertyUpdates);
-          var write =
-              new WriteRequest(
-                  engine.inbox,
-                  computeDeadline(),
-                  LogName.of(log),
-                  condition.withWriterEpoch(writerEpoch),
-                  append,
-                  order);
+          var write = createWrite(LogName.of(log), condition, append, order);
           submitRequest(write);
           return write.future;
         });
@@ -119,7 +127,53 @@ final class DefaultClient implements BackupClient {
 
   @Override
   public CompletableFuture<Acknowledgment> fork(ForkRequest request) {
-    return rejectIfInvalid(() -> new ForkWrite(this, engine, request).startCopy());
+    return rejectIfInvalid(
+        () -> {
+          var fork = new ForkWrite(createStepView(), engine, request);
+          return runInOrder(
+              fork::startCopy,
+              createBarrier(request.source(), Barrier.Access.READ, 0),
+              createBarrier(request.target(), Barrier.Access.READ_WRITE, 0));
+        });
+  }
+
+  private DefaultClient createStepView() {
+    return new DefaultClient(engine, timeoutNanos, loopCloser, writerEpoch, relayedCall, true);
+  }
+
+  private Barrier createBarrier(String log, Barrier.Access access, long sizeBytes) {
+    return new Barrier(engine.inbox, computeDeadline(), LogName.of(log), access, sizeBytes);
+  }
+
+  /** Starts {@code steps}, which write through {@link #createStepView}, at their barriers. */
+  private <T> CompletableFuture<T> runInOrder(
+      Supplier<CompletableFuture<T>> steps, Barrier... barriers) {
+    if (submitsSteps || !engine.options.ordersMultiStepCalls()) {
+      return steps.get();
+    }
+    engine.inbox.submitBarriers(barriers);
+    CompletableFuture<T> result = new ClientFuture<>(engine.inbox);
+    CompletableFuture.allOf(
+            Stream.of(barriers).map(barrier -> barrier.reached).toArray(CompletableFuture[]::new))
+        .thenCompose(reached -> steps.get())
+        .whenComplete(
+            (value, failure) -> {
+              for (Barrier barrier : barriers) {
+                engine.loop.execute(() -> engine.callOrder.removeBarrier(barrier));
+              }
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                result.completeExceptionally(unwrapFailure(failure));
+              }
+            });
+    return result;
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
   }
 
   @Override
@@ -162,8 +216,10 @@ final class DefaultClient implements BackupClient {
               at.identity().equals(LogIdentity.ANY)
                   ? LogCursor.ofEntryNumber(at.entryNumber())
                   : at;
-          return new SnapshotWrite(this, log, expectedProperties, put)
-              .submitWrite(cursor.identity());
+          var write = new SnapshotWrite(createStepView(), log, expectedProperties, put);
+          return runInOrder(
+              () -> write.submitWrite(cursor.identity()),
+              createBarrier(log, Barrier.Access.WRITE, data.length));
         });
   }
 
@@ -217,13 +273,49 @@ final class DefaultClient implements BackupClient {
   }
 
   WriteRequest createWrite(LogName name, WriteCondition condition, WriteOperation operation) {
-    return new WriteRequest(
-        engine.inbox,
-        computeDeadline(),
-        name,
-        condition.withWriterEpoch(writerEpoch),
-        operation,
-        AppendOrder.NONE);
+    return createWrite(name, condition, operation, AppendOrder.NONE);
+  }
+
+  private WriteRequest createWrite(
+      LogName name, WriteCondition condition, WriteOperation operation, AppendOrder order) {
+    var write =
+        new WriteRequest(
+            engine.inbox,
+            computeDeadline(),
+            name,
+            condition.withWriterEpoch(writerEpoch),
+            operation,
+            order);
+    write.isStep = submitsSteps;
+    write.writeId = relayedCall == null ? null : relayedCall.findWriteId(name, operation);
+    return write;
+  }
+
+  @Override
+  public GemlogClient withWriteId(
+      String log, WriteId id, Class<? extends WriteOperation> completingType) {
+    var call = new RelayedCall(LogName.of(log), id, completingType);
+    return new DefaultClient(engine, timeoutNanos, loopCloser, writerEpoch, call, submitsSteps);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Long>> resolveCall(String log, WriteId id) {
+    return rejectIfInvalid(
+        () -> {
+          // The primary ignores the operation. This one would have no effect either.
+          WriteRequest write =
+              createWrite(LogName.of(log), WriteCondition.NONE, new WriteOperation.Trim(0));
+          write.writeId = id.withRole(WriteId.Role.RESOLUTION);
+          submitRequest(write);
+          return write
+              .future
+              .thenApply(completion -> Optional.of(completion.lastEntryNumber()))
+              .exceptionallyCompose(
+                  failure ->
+                      unwrapFailure(failure) instanceof ConflictException
+                          ? CompletableFuture.completedFuture(Optional.empty())
+                          : CompletableFuture.failedFuture(failure));
+        });
   }
 
   boolean submitRequest(Request request) {
@@ -484,23 +576,30 @@ final class DefaultClient implements BackupClient {
   @Override
   public GemlogClient withTimeout(Duration timeout) {
     checkTimeout(timeout);
-    return new DefaultClient(engine, timeout.toNanos(), loopCloser, writerEpoch);
+    return new DefaultClient(
+        engine, timeout.toNanos(), loopCloser, writerEpoch, relayedCall, submitsSteps);
   }
 
   @Override
   public GemlogClient withWriterEpoch(long epoch) {
     WriterFence.checkEpoch(epoch);
-    return new DefaultClient(engine, timeoutNanos, loopCloser, epoch);
+    return new DefaultClient(engine, timeoutNanos, loopCloser, epoch, relayedCall, submitsSteps);
   }
 
   @Override
   public CompletableFuture<Long> fence(String log) {
-    return new FenceWrite(this, log).raiseEpoch();
+    return rejectIfInvalid(
+        () ->
+            runInOrder(
+                new FenceWrite(createStepView(), log)::raiseEpoch,
+                createBarrier(log, Barrier.Access.WRITE, 0)));
   }
 
   @Override
   public CompletableFuture<Acknowledgment> claimWriterEpoch(String log, long epoch) {
-    var unfenced = new DefaultClient(engine, timeoutNanos, loopCloser, WriterFence.NO_EPOCH);
+    var unfenced =
+        new DefaultClient(
+            engine, timeoutNanos, loopCloser, WriterFence.NO_EPOCH, relayedCall, submitsSteps);
     return rejectIfInvalid(
         () -> unfenced.submitWrite(log, WriteCondition.NONE, new WriteOperation.Fence(epoch)));
   }

@@ -40,7 +40,8 @@ import java.util.concurrent.Flow;
  * callback must not block: use the {@code Async} methods of {@link CompletableFuture} for slow
  * work. Waiting on the loop for one of the client's futures throws {@link IllegalStateException}.
  */
-public interface GemlogClient extends SnapshotClient, FeedClient, ForkClient, AutoCloseable {
+public interface GemlogClient
+    extends SnapshotClient, FeedClient, ForkClient, RelayClient, AutoCloseable {
   /**
    * Starts to configure a client from a comma-separated list of data servers' {@code HOST:PORT}.
    */

@@ -49,6 +49,7 @@ final class Inbox {
         addUsage(request, 1);
         if (options.chainConditionalWrites()
             && request instanceof WriteRequest write
+            && !write.isStep
             && (write.expectedEnd != null || write.resultingEnd != null)) {
           chains.addWrite(write);
         }
@@ -61,6 +62,15 @@ final class Inbox {
       loop.execute(drainTask);
     }
     return rejection == null;
+  }
+
+  /** No other call comes between the barriers of one, or two calls could wait for each other. */
+  void submitBarriers(Barrier... barriers) {
+    synchronized (lock) {
+      for (Barrier barrier : barriers) {
+        submitRequest(barrier);
+      }
+    }
   }
 
   private @Nullable RejectedException findRejection(Request request) {

@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The request had no effect and never will, so it is safe to repeat. */
 public sealed class RejectedException extends GemlogException
-    permits IncompleteLogException, IncompleteListingException {
+    permits IncompleteLogException, IncompleteListingException, StaleWriteIdException {
   private static final long serialVersionUID = 1;
 
   /** Why a request was rejected. */

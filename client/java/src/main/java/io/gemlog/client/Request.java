@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Something that the client asks of one shard's primary, in one or more attempts. Once it has
  * passed the {@link Inbox}, the loop owns it.
  */
-abstract sealed class Request permits WriteRequest, Query, FeedReader {
+abstract sealed class Request permits WriteRequest, Barrier, Query, FeedReader {
   static final long NO_DEADLINE = Long.MAX_VALUE;
 
   final long deadlineNanos;

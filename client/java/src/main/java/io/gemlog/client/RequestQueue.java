@@ -138,7 +138,7 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
     Reason reason =
         switch (refusal.code()) {
           case HISTORY_CHANGED -> Reason.HISTORY_CHANGED;
-          case INVALID, DELETED, TRIMMED, CONDITION_FAILED -> Reason.INVALID;
+          case INVALID, STALE_WRITE_ID, DELETED, TRIMMED, CONDITION_FAILED -> Reason.INVALID;
           case FORBIDDEN -> Reason.FORBIDDEN;
           case SEALED -> Reason.SEALED;
           case STORAGE_FULL -> Reason.STORAGE_FULL;

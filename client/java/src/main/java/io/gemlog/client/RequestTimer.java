@@ -18,14 +18,20 @@ final class RequestTimer {
 
   private final EventLoop loop;
   private final Router router;
+  private final CallOrder callOrder;
   private final Function<Request, String> waitReasonDescriber;
   private final Alarm alarm;
   private long nextScanNanos;
   private long earliestDeadlineNanos;
 
-  RequestTimer(EventLoop loop, Router router, Function<Request, String> waitReasonDescriber) {
+  RequestTimer(
+      EventLoop loop,
+      Router router,
+      CallOrder callOrder,
+      Function<Request, String> waitReasonDescriber) {
     this.loop = loop;
     this.router = router;
+    this.callOrder = callOrder;
     this.waitReasonDescriber = waitReasonDescriber;
     this.alarm = new Alarm(loop, this::abortExpiredRequests);
   }
@@ -39,6 +45,7 @@ final class RequestTimer {
     nextScanNanos = nowNanos + MIN_SCAN_INTERVAL_NANOS;
     earliestDeadlineNanos = Request.NO_DEADLINE;
     router.forEachTimedList(list -> scanList(list, nowNanos));
+    callOrder.forEachList(list -> scanList(list, nowNanos));
     nextScanNanos = Math.min(nextScanNanos, nowNanos + MAX_SCAN_INTERVAL_NANOS);
     watchDeadline(earliestDeadlineNanos);
   }

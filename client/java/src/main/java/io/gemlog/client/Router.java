@@ -3,6 +3,7 @@ package io.gemlog.client;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.cluster.ClusterView;
@@ -250,6 +251,22 @@ final class Router {
 
   private void forEachQueue(ServerConnection connection, Consumer<RequestQueue> action) {
     routes.forEach(route -> route.forEachQueue(connection, action));
+  }
+
+  /** Visits the incomplete writes to {@code name} that have been routed. */
+  void forEachWrite(LogName name, Consumer<WriteRequest> action) {
+    Consumer<Request> filter =
+        request -> {
+          if (request instanceof WriteRequest write && write.getName().equals(name)) {
+            action.accept(write);
+          }
+        };
+    unrouted.forEach(filter);
+    ShardRoute route =
+        getShardCount() == 0 ? null : routeTable.routesByShard[getShardMap().getShard(name)];
+    if (route != null) {
+      route.forEachWrite(filter);
+    }
   }
 
   /** Visits the lists that may hold a request with a deadline. */

@@ -178,6 +178,10 @@ final class ShardRoute {
     reads.forEachList(action);
   }
 
+  void forEachWrite(Consumer<Request> action) {
+    writes.forEachRequest(action);
+  }
+
   void forEachRequest(Consumer<Request> action) {
     queues.forEach(queue -> queue.forEachRequest(action));
     backupSubscriptions.forEachRequest(action);

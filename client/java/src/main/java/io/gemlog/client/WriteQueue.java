@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write has at most one current attempt. Once an attempt is refused, the primary refuses those
  * behind it too, so the queue sends nothing until all have been answered, and then starts again
- * from its head. Only the refusal of a tenant rule lets them pass.
+ * from its head. Only the refusal of a tenant rule or of a write id lets them pass.
  *
  * <p>{@link WriteCredit} bounds the bytes of the current attempts. The other writes wait here,
  * where they delay no other shard.
@@ -204,7 +204,7 @@ final class WriteQueue extends RequestQueue {
   @Override
   void handleRefusal(Request request, Refusal refusal) {
     WriteRequest write = (WriteRequest) request;
-    if (!draining && !refusal.code().isTenantRefusal()) {
+    if (!draining && !refusal.code().letsSuccessorsPass()) {
       draining = true;
       logsWithRefusedUpdates.clear();
       credit.recordFirstRefusal(attemptBytes);
@@ -218,7 +218,9 @@ final class WriteQueue extends RequestQueue {
         return;
       }
     }
-    if (abortIfFinal(write, resolveRefusal(write, refusal))) {
+    if (refusal.code() == RefusalCode.STALE_WRITE_ID) {
+      write.abort(new StaleWriteIdException(refusal.message(), refusal.value()));
+    } else if (abortIfFinal(write, resolveRefusal(write, refusal))) {
       recordSuccess();
       credit.recordFinalRefusal(write);
     } else if (write.mayFreeProperties()) {

@@ -7,6 +7,7 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteId;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
@@ -33,6 +34,11 @@ final class WriteRequest extends Request {
 
   /** The pipeline that names the predecessor, or null. */
   @Nullable AppendPipeline pipeline;
+
+  /** Whether this belongs to the call that holds the later writes to its log. */
+  boolean isStep;
+
+  @Nullable WriteId writeId;
 
   // Set by WriteChains.
   long callIndex;
@@ -82,6 +88,7 @@ final class WriteRequest extends Request {
 
   private long createdMillis;
   private boolean dependencyFailed;
+  private @Nullable CompletableFuture<Void> released;
 
   WriteRequest(
       Inbox inbox,
@@ -192,7 +199,8 @@ final class WriteRequest extends Request {
         name,
         condition,
         requireNonNull(operation),
-        order);
+        order,
+        writeId);
   }
 
   /** Returns the id of the write that must have been applied, or 0. No write precedes itself. */
@@ -278,6 +286,11 @@ final class WriteRequest extends Request {
 
   @Override
   void abort(Reason reason, String message) {
+    abort(new RejectedException(reason, message));
+  }
+
+  /** Fails with {@code rejection}, unless an attempt may take effect. */
+  void abort(RejectedException rejection) {
     boolean mayHaveEffect = mayHaveEarlierEffect() || connection != null;
     if (mayHaveEffect) {
       minCreatedMillis = Math.max(minCreatedMillis, createdMillis);
@@ -286,8 +299,11 @@ final class WriteRequest extends Request {
     reportFailure(
         mayHaveEffect
             ? new OutcomeUnknownException(
-                "the write to log=" + name + " may or may not take effect: " + message)
-            : new RejectedException(reason, message));
+                "the write to log="
+                    + name
+                    + " may or may not take effect: "
+                    + rejection.getMessage())
+            : rejection);
   }
 
   @Override
@@ -304,5 +320,18 @@ final class WriteRequest extends Request {
     predecessor = null;
     operation = null;
     inbox.releaseRequest(this);
+    if (released != null) {
+      released.complete(null);
+    }
+  }
+
+  /**
+   * Completes on the loop when the write ends, even if its caller has cancelled {@link #future}.
+   */
+  CompletableFuture<Void> awaitRelease() {
+    if (released == null) {
+      released = new CompletableFuture<>();
+    }
+    return released;
   }
 }

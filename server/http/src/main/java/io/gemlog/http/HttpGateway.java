@@ -117,6 +117,7 @@ public final class HttpGateway {
         .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
         .maxPendingRequests(HttpSettings.getMaxPendingRequests(settings))
         .chainConditionalWrites(false)
+        .ordersMultiStepCalls(false)
         .maxResultBytes(MAX_LISTING_BYTES);
   }
 }

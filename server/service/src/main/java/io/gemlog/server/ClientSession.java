@@ -204,6 +204,9 @@ final class ClientSession implements ConnectionHandler {
       write.condition().validate();
       write.operation().validate();
       write.order().validate();
+      if (write.writeId() != null) {
+        write.writeId().validate();
+      }
       checkArgument(
           write.order().isEmpty() || write.operation() instanceof WriteOperation.Append,
           "only an append takes an order");
@@ -406,11 +409,11 @@ final class ClientSession implements ConnectionHandler {
    * them.
    */
   void refuseInOrder(int shard, Refusal refusal) {
-    if (!refusal.code().isTenantRefusal()) {
+    if (!refusal.code().letsSuccessorsPass()) {
       connection.send(refusal);
       return;
     }
-    server.metrics().add(Metric.TENANT_REFUSALS_TOTAL, 1);
+    server.metrics().add(Metric.TENANT_REFUSALS_TOTAL, refusal.code().isTenantRefusal() ? 1 : 0);
     if (passedWriteIdsByShard == null) {
       passedWriteIdsByShard = new HashMap<>();
     }

@@ -1,5 +1,6 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.WriteId;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.RefusalCode;
@@ -40,6 +41,20 @@ final class SessionLimits {
     return services.admission.findSessionOverload(
         pendingSessions.getSizeBytes(),
         pendingSessions.getGrowthBytes(clientId, write.oldestRetainedId()));
+  }
+
+  /** Write ids may fill only half of the memory, so that they never lock out a client. */
+  @Nullable String findWriterOverload(WriteId id) {
+    long sizeBytes = pendingSessions.getSizeBytes();
+    long growthBytes = pendingSessions.getGrowthBytes(id.writerId(), id.attemptNumber());
+    return growthBytes <= 0
+        ? null
+        : services.admission.findSessionOverload(sizeBytes, sizeBytes + growthBytes);
+  }
+
+  /** Returns the time against which the dates of writes are compared. */
+  long getClockMillis() {
+    return sessionClock.getMillis();
   }
 
   /** Refuses a write whose creation time is outside the deduplication horizon. */

@@ -131,14 +131,7 @@ final class WriteApplier {
     } else {
       tail.recordWriteWithoutChange(name, state, resetTtl);
     }
-    Receipt receipt =
-        new Receipt(
-            clientId,
-            write.requestId(),
-            write.oldestRetainedId(),
-            write.createdMillis(),
-            applied,
-            state.lastEntryNumber());
+    Receipt receipt = WriteIdRules.createReceipt(clientId, write, applied, state);
     ShardRecord record = tail.appendRecord(receipt, change, slotChanges);
     pendingSessions.applyRecord(record);
     services.metrics.add(Metric.CONFLICTS_TOTAL, applied ? 0 : 1);
@@ -147,7 +140,7 @@ final class WriteApplier {
         write,
         applied,
         state.lastEntryNumber(),
-        state.createdAfter() == state.lastEntryNumber(),
+        receipt.atLogStart(),
         state.firstEntryNumber(),
         verdict,
         fenced ? state.getWriterEpoch() : null,

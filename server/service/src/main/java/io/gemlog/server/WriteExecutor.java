@@ -1,10 +1,12 @@
 package io.gemlog.server;
 
 import io.gemlog.protocol.LogState;
-import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteId;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.replication.Primary;
 import io.gemlog.server.HeldWrites.HeldWrite;
 import io.gemlog.storage.ClientSessions;
@@ -38,6 +40,7 @@ final class WriteExecutor {
   private final PendingResponses responses;
   private final HeldWrites heldWrites;
   private final WriteLimits limits;
+  private final WriteIdRules writeIdRules;
   private final WriteApplier applier;
 
   /** The storage must have no uncommitted record that changes a log or a session. */
@@ -50,6 +53,7 @@ final class WriteExecutor {
     this.responses = new PendingResponses(services, primary, creditBytes);
     this.heldWrites = new HeldWrites(services);
     this.limits = new WriteLimits(services, primary, sealedLogs, tail);
+    this.writeIdRules = new WriteIdRules(pendingSessions, sessionLimits);
     this.applier =
         new WriteApplier(
             services, primary, sealedLogs, pendingSessions, tail, limits, responses, heldWrites);
@@ -136,7 +140,7 @@ final class WriteExecutor {
           write,
           original.applied(),
           original.lastEntryNumber(),
-          createsEmptyLog(write),
+          original.atLogStart(),
           state.firstEntryNumber(),
           /* verdict= */ null,
           fenced ? state.getWriterEpoch() : null,
@@ -156,7 +160,33 @@ final class WriteExecutor {
       session.send(refusal);
       return false;
     }
+    WriteId id = write.writeId();
+    refusal = id == null ? null : writeIdRules.findRefusal(write, id);
+    if (refusal != null) {
+      session.refuseInOrder(primary.getConfiguration().shard(), refusal);
+      return false;
+    }
+    if (id != null && id.role() == WriteId.Role.RESOLUTION) {
+      resolveCall(session, write, id);
+      return false;
+    }
     return applier.applyWrite(session, write, /* mayHold= */ stage != Stage.RELEASED);
+  }
+
+  /** Appends the record that excludes the earlier attempts of {@code id}, and has their outcome. */
+  private void resolveCall(ClientSession session, Write write, WriteId id) {
+    Receipt receipt = writeIdRules.createResolutionReceipt(session.getClientId(), write, id);
+    pendingSessions.applyRecord(primary.appendRecord(receipt, Change.NONE));
+    responses.addResponse(
+        session,
+        write,
+        receipt.applied(),
+        receipt.lastEntryNumber(),
+        receipt.atLogStart(),
+        tail.getPendingState(write.name()).firstEntryNumber(),
+        /* verdict= */ null,
+        /* fencingEpoch= */ null,
+        /* retry= */ true);
   }
 
   /**
@@ -168,14 +198,11 @@ final class WriteExecutor {
     return outcome == null
             && write.order().producer() != null
             && write.createdMillis() >= pendingSessions.getHorizonMillis()
-        ? new Outcome(/* applied= */ false, tail.getPendingState(write.name()).lastEntryNumber())
+        ? new Outcome(
+            /* applied= */ false,
+            tail.getPendingState(write.name()).lastEntryNumber(),
+            /* atLogStart= */ false)
         : outcome;
-  }
-
-  /** A receipt lacks the state of its log, so only this shows a retry that the log had no entry. */
-  private static boolean createsEmptyLog(Write write) {
-    return write.condition().existence() == WriteCondition.Existence.ABSENT
-        && write.operation().entries().count() == 0;
   }
 
   private @Nullable Refusal findRefusal(long clientId, Write write, boolean passed) {
@@ -189,7 +216,9 @@ final class WriteExecutor {
           requestId, RefusalCode.SUPERSEDED, 0, "a later write of this client has been processed");
     }
     // Final refusals come first, or a pipeline would get one rejection for each round trip.
-    return limits.findUnconditionalRefusal(write);
+    return write.writeId() != null && write.writeId().role() == WriteId.Role.RESOLUTION
+        ? null
+        : limits.findUnconditionalRefusal(write);
   }
 
   void sendCommittedResponses() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientSessions {
   /** What a write did; the components are those of its {@link Receipt}. */
-  public record Outcome(boolean applied, long lastEntryNumber) {}
+  public record Outcome(boolean applied, long lastEntryNumber, boolean atLogStart) {}
 
   /** A session without its ring, and its part of the table. A primary has a second copy. */
   private static final int SESSION_BYTES = 128;
@@ -39,6 +39,9 @@ public final class ClientSessions {
    * client's session has a negative one. A server without that history treats it as expired.
    */
   private static final long EPOCH_HISTORY_MILLIS = -1;
+
+  /** Marks {@link Outcome#atLogStart} in a stored outcome. Entry numbers have at most 53 bits. */
+  private static final long AT_LOG_START_BIT = 1L << 62;
 
   private final EpochHistory epochHistory = new EpochHistory();
   private final TtlTimeline ttlTimeline = new TtlTimeline();
@@ -124,17 +127,10 @@ public final class ClientSessions {
     }
     Receipt receipt = record.receipt();
     if (receipt != null) {
-      Session session = sessions.get(receipt.clientId());
-      if (session == null) {
-        session = addSession(receipt.clientId());
-      } else {
-        if (incompleteSnapshot != null) {
-          incompleteSnapshot.encodeSession(session);
-        }
-        sizeBytes -= session.getSizeBytes();
+      addReceipt(receipt);
+      if (receipt.writerReceipt() != null) {
+        addReceipt(receipt.writerReceipt().toClientReceipt());
       }
-      session.addReceipt(receipt);
-      sizeBytes += session.getSizeBytes();
     } else if (record.change() instanceof Change.TtlTime time) {
       ttlTimeline.addSample(record.sequence(), time.elapsedMillis());
     } else if (record.change() instanceof Change.SessionExpiry expiry) {
@@ -145,6 +141,20 @@ public final class ClientSessions {
       sessionList.trimToSize();
       recomputeSize();
     }
+  }
+
+  private void addReceipt(Receipt receipt) {
+    Session session = sessions.get(receipt.clientId());
+    if (session == null) {
+      session = addSession(receipt.clientId());
+    } else {
+      if (incompleteSnapshot != null) {
+        incompleteSnapshot.encodeSession(session);
+      }
+      sizeBytes -= session.getSizeBytes();
+    }
+    session.addReceipt(receipt);
+    sizeBytes += session.getSizeBytes();
   }
 
   private Session addSession(long clientId) {
@@ -288,7 +298,10 @@ public final class ClientSessions {
     }
 
     void addReceipt(Receipt receipt) {
-      long last = receipt.lastEntryNumber();
+      long last = receipt.lastEntryNumber() | (receipt.atLogStart() ? AT_LOG_START_BIT : 0);
+      if (receipt.requestId() == lastRequestId && count > 0) {
+        count--; // One attempt of a write id can have several writes, of which the last counts.
+      }
       oldestRetainedId =
           Math.max(oldestRetainedId, Math.min(receipt.oldestRetainedId(), receipt.requestId()));
       addOutcome(receipt.requestId(), receipt.applied() ? last : ~last);
@@ -317,7 +330,8 @@ public final class ClientSessions {
         return null;
       }
       long outcome = ring[getOffset(index) + 1];
-      return new Outcome(outcome >= 0, outcome >= 0 ? outcome : ~outcome);
+      long bits = outcome >= 0 ? outcome : ~outcome;
+      return new Outcome(outcome >= 0, bits & ~AT_LOG_START_BIT, (bits & AT_LOG_START_BIT) != 0);
     }
 
     void writeTo(ByteWriter writer) {

@@ -34,7 +34,7 @@ final class ClientSessionsTest {
       reloaded = ClientSessions.decode(reloaded.encode());
 
       assertThat(reloaded.findOutcome(CLIENT_ID, oldestRetainedId))
-          .isEqualTo(new Outcome(oldestRetainedId % 3 > 0, 10 * oldestRetainedId));
+          .isEqualTo(new Outcome(oldestRetainedId % 3 > 0, 10 * oldestRetainedId, false));
       assertThat(reloaded.findOutcome(CLIENT_ID, oldestRetainedId - 1)).isNull();
       if (id % 1_900 == 0 || id == lastId - 1) {
         assertThat(unread.encode()).isEqualTo(reloaded.encode());
@@ -56,7 +56,7 @@ final class ClientSessionsTest {
     for (ClientSessions copy : List.of(ClientSessions.decode(sessions.encode()), sessions)) {
       assertThat(copy.getLastRequestId(CLIENT_ID)).isEqualTo(7);
       for (long id = 1; id <= 7; id++) {
-        assertThat(copy.findOutcome(CLIENT_ID, id)).isEqualTo(new Outcome(true, 10 * id));
+        assertThat(copy.findOutcome(CLIENT_ID, id)).isEqualTo(new Outcome(true, 10 * id, false));
       }
     }
   }
@@ -79,7 +79,7 @@ final class ClientSessionsTest {
         .hasSize(EpochHistory.RETAINED_EPOCH_COUNT)
         .allMatch(commit -> commit.sequence() == 2 * commit.epoch())
         .endsWith(new Position(99, 198), new Position(100, 200));
-    assertThat(sessions.findOutcome(0, 100)).isEqualTo(new Outcome(true, 7));
+    assertThat(sessions.findOutcome(0, 100)).isEqualTo(new Outcome(true, 7, false));
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteId;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.ServerStatistics;
@@ -44,6 +45,7 @@ public sealed interface ClientMessage extends Message {
    *     attempts only while no attempt can have taken effect
    * @param order only for an append. While the primary holds it for an earlier sequence of its
    *     producer, it counts as processed for the client's later writes
+   * @param writeId that of the call which a gateway relays. It needs version 4
    */
   record Write(
       long requestId,
@@ -54,9 +56,9 @@ public sealed interface ClientMessage extends Message {
       LogName name,
       WriteCondition condition,
       WriteOperation operation,
-      AppendOrder order)
+      AppendOrder order,
+      @Nullable WriteId writeId)
       implements ClientMessage {
-
     public Write(
         long requestId,
         long previousId,
@@ -75,7 +77,8 @@ public sealed interface ClientMessage extends Message {
           name,
           condition,
           operation,
-          AppendOrder.NONE);
+          AppendOrder.NONE,
+          /* writeId= */ null);
     }
 
     /** Returns whether the writer epoch of {@code state} makes this write conflict. */
@@ -100,6 +103,9 @@ public sealed interface ClientMessage extends Message {
       if (writer.getVersion() >= 3) {
         order.writeTo(writer);
       }
+      if (writer.getVersion() >= 4) {
+        writer.writeNullable(writeId, WriteId::writeTo);
+      }
     }
 
     static Write readFrom(ByteReader reader) {
@@ -112,7 +118,8 @@ public sealed interface ClientMessage extends Message {
           LogName.readFrom(reader),
           WriteCondition.readFrom(reader),
           WriteOperation.readFrom(reader),
-          reader.getVersion() >= 3 ? AppendOrder.readFrom(reader) : AppendOrder.NONE);
+          reader.getVersion() >= 3 ? AppendOrder.readFrom(reader) : AppendOrder.NONE,
+          reader.getVersion() >= 4 ? reader.readNullable(WriteId::readFrom) : null);
     }
   }
 

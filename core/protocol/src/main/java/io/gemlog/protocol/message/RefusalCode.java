@@ -54,12 +54,22 @@ public enum RefusalCode {
   /** The writes under a quota are ahead of its rate. Final. */
   RATE_LIMITED,
   /** The logs under a prefix of the name are being deleted. Final. */
-  PREFIX_DELETING;
+  PREFIX_DELETING,
+  /**
+   * The {@link io.gemlog.protocol.WriteId} of a write is superseded, or its date is outside the
+   * deduplication horizon. The value is the shard's clock. Final.
+   */
+  STALE_WRITE_ID;
 
   /**
-   * Returns whether a tenant rule has refused a write. The primary then lets the later writes of
-   * the connection pass, which may be those of other tenants.
+   * Returns whether the primary lets the later writes of the connection pass a write with this
+   * refusal. They may be those of other tenants or writers.
    */
+  public boolean letsSuccessorsPass() {
+    return isTenantRefusal() || this == STALE_WRITE_ID;
+  }
+
+  /** Returns whether a tenant rule has refused a write. */
   public boolean isTenantRefusal() {
     return this == QUOTA_EXCEEDED || this == RATE_LIMITED || this == PREFIX_DELETING;
   }

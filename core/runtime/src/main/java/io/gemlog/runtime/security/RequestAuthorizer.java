@@ -181,7 +181,8 @@ public final class RequestAuthorizer implements ConnectionHandler {
     boolean imports =
         write.operation() instanceof WriteOperation.Import
             || (write.operation() instanceof WriteOperation.PutSnapshot put && put.imported());
-    if (imports && !token.permitsAdministration()) {
+    // Only a gateway binds a write id to the subject, so one could name another subject's receipts.
+    if ((imports || write.writeId() != null) && !token.permitsAdministration()) {
       return findAdministrationDenial(write.requestId());
     }
     if (write.operation() instanceof WriteOperation.PutSnapshot put

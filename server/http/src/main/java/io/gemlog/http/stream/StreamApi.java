@@ -1,5 +1,6 @@
 package io.gemlog.http.stream;
 
+import static io.gemlog.http.stream.WriteIds.bindClient;
 import static io.gemlog.protocol.Failures.unwrapFailure;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
@@ -38,6 +39,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogRevision;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriteOperation;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
@@ -205,33 +207,52 @@ public final class StreamApi {
 
   private void dispatchMethod(Exchange exchange, String log) {
     switch (exchange.getMethod().name()) {
-      case "POST" -> appendToLog(exchange, log);
+      case "POST" -> runWrite(exchange, log, () -> appendToLog(exchange, log));
       case "GET" -> readLog(exchange, log);
       case "HEAD" ->
           exchange.await(
               client.readWithProperties(log, 1, 0, 1, PropertySummary.STORED_KEYS),
               slice -> describeLog(exchange, log, slice));
-      case "PUT" ->
-          ForkSource.resolveSource(
-              bulkClient, memory, exchange, source -> createLog(exchange, log, source));
-      case "DELETE" ->
-          new RemoveRequest(
-                  client,
-                  exchange,
-                  log,
-                  condition -> YjsRequests.deleteWithAwareness(client, log, condition))
-              .startUnlessDisconnected();
+      case "PUT" -> runWrite(exchange, log, () -> resolveSource(exchange, log));
+      case "DELETE" -> runWrite(exchange, log, () -> deleteLog(exchange, log));
       default -> throw new IllegalStateException("unchecked method=" + exchange.getMethod());
     }
   }
 
+  private void runWrite(Exchange exchange, String log, Runnable write) {
+    WriteIds.runUnlessCompleted(client, exchange, log, write);
+  }
+
+  private void runWriteOnceKnown(Exchange exchange, String log, Runnable write) {
+    discovery.runOnceKnown(exchange, operationTimeoutNanos, () -> runWrite(exchange, log, write));
+  }
+
+  private void deleteLog(Exchange exchange, String log) {
+    GemlogClient writer = bindClient(client, exchange, log, WriteOperation.Delete.class);
+    new RemoveRequest(
+            client,
+            exchange,
+            log,
+            condition -> YjsRequests.deleteWithAwareness(writer, log, condition))
+        .startUnlessDisconnected();
+  }
+
+  private void resolveSource(Exchange exchange, String log) {
+    ForkSource.resolveSource(
+        bindClient(bulkClient, exchange, log, WriteOperation.Fork.class),
+        memory,
+        exchange,
+        source -> createLog(exchange, log, source));
+  }
+
   private void createLog(Exchange exchange, String log, @Nullable ForkSource source) {
     LogProperties mark = yjsRequests.selectSnapshottedUpdate(exchange, log);
+    GemlogClient writer = bindClient(client, exchange, log, WriteOperation.Append.class);
     BodySplitter.prepareSplitter(
         exchange,
         jsonWorker,
         splitter ->
-            new CreateRequest(client, exchange, log, splitter, mark, source)
+            new CreateRequest(writer, exchange, log, splitter, mark, source)
                 .startUnlessDisconnected());
   }
 
@@ -241,10 +262,12 @@ public final class StreamApi {
   }
 
   private void startAppend(Exchange exchange, String log, BodySplitter splitter) {
+    GemlogClient writer =
+        bindClient(selectClient(exchange), exchange, log, WriteOperation.Append.class);
     AppendRequest request =
         yjsRequests.isUpdate(exchange, log)
-            ? new YjsAppendRequest(producerClient, exchange, log, splitter)
-            : new AppendRequest(selectClient(exchange), exchange, log, splitter);
+            ? new YjsAppendRequest(writer, exchange, log, splitter)
+            : new AppendRequest(writer, exchange, log, splitter);
     if (hasProducer(exchange) && !exchange.isOnWebSocket()) {
       request.startUnlessDisconnected();
     } else {
@@ -317,12 +340,13 @@ public final class StreamApi {
     String log = YjsRequests.getAddressedLog(exchange, name);
     long before =
         StreamHeaders.parseNumber("before", Objects.toString(exchange.findParameter("before"), ""));
-    discovery.runOnceKnown(
+    GemlogClient writer = bindClient(client, exchange, log, WriteOperation.Trim.class);
+    runWriteOnceKnown(
         exchange,
-        operationTimeoutNanos,
+        log,
         () ->
             new RemoveRequest(
-                    client, exchange, log, condition -> client.trimIf(log, condition, before))
+                    client, exchange, log, condition -> writer.trimIf(log, condition, before))
                 .start());
   }
 
@@ -338,12 +362,13 @@ public final class StreamApi {
     RangeParameters.checkSupported(exchange);
     String log = exchange.getPath().substring(RETENTION_PREFIX.length());
     exchange.getAuthorization().checkLog(Operation.MANAGE, log);
-    discovery.runOnceKnown(
+    GemlogClient writer = bindClient(client, exchange, log, WriteOperation.Append.class);
+    runWriteOnceKnown(
         exchange,
-        operationTimeoutNanos,
+        log,
         () ->
             new RetentionRequest(
-                    client, exchange, log, yjsRequests.selectSnapshottedUpdate(exchange, log))
+                    writer, exchange, log, yjsRequests.selectSnapshottedUpdate(exchange, log))
                 .startUnlessDisconnected());
   }
 
@@ -356,6 +381,11 @@ public final class StreamApi {
         || exchange.findHeader(StreamHeaders.CREATED_AFTER) != null) {
       throw StreamErrors.createUnsupported("If-Match or Gemlog-Created-After on a fence");
     }
+    GemlogClient writer = bindClient(client, exchange, log, WriteOperation.Fence.class);
+    runWrite(exchange, log, () -> raiseEpoch(writer, exchange, log));
+  }
+
+  private static void raiseEpoch(GemlogClient client, Exchange exchange, String log) {
     Consumer<Long> responder =
         epoch ->
             exchange.respond(
@@ -400,8 +430,21 @@ public final class StreamApi {
   }
 
   private void handleSnapshot(Exchange exchange) {
-    var request = new SnapshotRequest(client, bulkClient, readPacer, exchange);
-    discovery.runOnceKnown(exchange, operationTimeoutNanos, request::start);
+    boolean puts = exchange.getMethod().equals(HttpMethod.PUT);
+    if (!exchange.getPath().startsWith(SnapshotRequest.SNAPSHOT_PREFIX)
+        || !(puts || exchange.getMethod().equals(HttpMethod.DELETE))) {
+      var request = new SnapshotRequest(client, bulkClient, readPacer, exchange);
+      discovery.runOnceKnown(exchange, operationTimeoutNanos, request::start);
+      return;
+    }
+    String log = exchange.getPath().substring(SnapshotRequest.SNAPSHOT_PREFIX.length());
+    var request =
+        new SnapshotRequest(
+            bindClient(client, exchange, log, WriteOperation.DiscardSnapshot.class),
+            bindClient(bulkClient, exchange, log, WriteOperation.PutSnapshot.class),
+            readPacer,
+            exchange);
+    runWriteOnceKnown(exchange, log, request::start);
   }
 
   private void listLogs(Exchange exchange) {

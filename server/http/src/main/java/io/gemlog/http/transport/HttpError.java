@@ -11,6 +11,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.client.RejectedException;
+import io.gemlog.client.StaleWriteIdException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -27,6 +28,7 @@ public final class HttpError extends RuntimeException {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpError.class);
   private static final AsciiString EXPECTED_SEQUENCE_HEADER =
       AsciiString.cached("producer-expected-seq");
+  private static final AsciiString CLOCK_HEADER = AsciiString.cached("gemlog-clock");
   private static final AsciiString OUTCOME_HEADER = AsciiString.cached("gemlog-outcome");
 
   private final transient HttpResponseStatus status;
@@ -87,6 +89,9 @@ public final class HttpError extends RuntimeException {
       case CompletionException wrapper when wrapper.getCause() != null ->
           of(requireNonNull(wrapper.getCause()));
       case OutcomeUnknownException _ -> ofUnknownOutcome(message);
+      case StaleWriteIdException stale ->
+          new HttpError(HttpResponseStatus.CONFLICT, "stale-write-id", message)
+              .withHeader(CLOCK_HEADER, stale.getClockMillis());
       case RejectedException rejection ->
           switch (rejection.getReason()) {
             case INVALID -> ofInvalid(message);

@@ -115,6 +115,9 @@ public final class SalvageMerge {
     Receipt receipt = record.receipt();
     if (receipt != null) {
       horizonMillis = Math.max(horizonMillis, receipt.createdMillis() + 1);
+      if (receipt.writerReceipt() != null) {
+        horizonMillis = Math.max(horizonMillis, receipt.writerReceipt().createdMillis() + 1);
+      }
     }
     List<LogChange> changes = record.listLogChanges();
     if (changes.isEmpty()) {

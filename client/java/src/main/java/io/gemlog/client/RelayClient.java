@@ -1,0 +1,25 @@
+package io.gemlog.client;
+
+import io.gemlog.protocol.WriteId;
+import io.gemlog.protocol.WriteOperation;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The part of {@link GemlogClient} with which the HTTP API relays calls that their writers may
+ * repeat through another server. A token needs {@code admin}. A write whose id is superseded fails
+ * with {@link StaleWriteIdException}.
+ */
+public interface RelayClient {
+  /**
+   * Returns a view whose writes to {@code log} carry {@code id}. The first one of {@code
+   * completingType} that is applied, and is no page of a fork, completes the call.
+   */
+  GemlogClient withWriteId(String log, WriteId id, Class<? extends WriteOperation> completingType);
+
+  /**
+   * Excludes the attempts below {@code id}, and returns the result of the one that has completed
+   * its call: the log's last entry number, or the epoch of a fence.
+   */
+  CompletableFuture<Optional<Long>> resolveCall(String log, WriteId id);
+}
