@@ -70,7 +70,8 @@ public final class YjsRequests {
     return exchange.getMethod().equals(HttpMethod.POST)
         && StreamHeaders.requestsClose(exchange)
         && exchange.getBody().length == 0
-        && hasProviderId(exchange, log);
+        && hasProviderId(exchange, log)
+        && admitProviderWrite(exchange, log);
   }
 
   /** Acknowledges a disconnect, which leaves the log open. A viewer sends one too. */
@@ -86,16 +87,34 @@ public final class YjsRequests {
   }
 
   boolean isUpdate(Exchange exchange, String log) {
-    return hasProviderId(exchange, log)
-        && ContentType.DEFAULT.mediaType().equals(exchange.findHeader(HttpHeaderNames.CONTENT_TYPE))
+    return ContentType.DEFAULT.mediaType().equals(exchange.findHeader(HttpHeaderNames.CONTENT_TYPE))
         && exchange.findHeader(HttpHeaderNames.IF_MATCH) == null
         && !"length-prefixed".equals(exchange.findParameter("format"))
-        && YjsProvider.isUpdateBatch(exchange.getBody());
+        && hasProviderId(exchange, log)
+        && YjsProvider.isUpdateBatch(exchange.getBody())
+        && admitProviderWrite(exchange, log);
   }
 
-  private boolean hasProviderId(Exchange exchange, String log) {
+  private static boolean hasProviderId(Exchange exchange, String log) {
     String producerId = exchange.findHeader(StreamHeaders.PRODUCER_ID);
-    return producerId != null && isDocument(log) && YjsProvider.isProducerOf(producerId, log);
+    return producerId != null && log.contains("docs") && YjsProvider.isProducerOf(producerId, log);
+  }
+
+  /**
+   * Returns whether the provider's rules apply to a write that has its form. A browser hides the
+   * redirect that stops the provider outside the prefixes, so there its writes are refused.
+   */
+  private boolean admitProviderWrite(Exchange exchange, String log) {
+    if (!isDocument(log) && exchange.findHeader(HttpHeaderNames.ORIGIN) != null) {
+      throw createUndeclaredError(log);
+    }
+    return isDocument(log);
+  }
+
+  private static HttpError createUndeclaredError(String log) {
+    return HttpError.ofInvalid(
+        "the stock Yjs provider needs log=%s to start with one of http-yjs-prefixes"
+            .formatted(log));
   }
 
   /** An awareness log reads as empty while it is absent, so that no reader has to create it. */
@@ -117,9 +136,7 @@ public final class YjsRequests {
    */
   void redirectSnapshotRequest(GemlogClient client, Exchange exchange, String log) {
     if (UNDECLARED_SNAPSHOT_OFFSET.equals(exchange.findParameter("offset"))) {
-      throw HttpError.ofInvalid(
-          "the stock Yjs provider needs log=%s to start with one of http-yjs-prefixes"
-              .formatted(log));
+      throw createUndeclaredError(log);
     }
     String location =
         exchange.replaceParameter("offset", isDocument(log) ? "-1" : UNDECLARED_SNAPSHOT_OFFSET);

@@ -1,0 +1,121 @@
+/** What the manual says of the stock Yjs provider, in a browser, which hides redirects from it. */
+
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import { startBrowser, type ClientBrowser } from "./browser.js";
+import { openClient, pollValue } from "./client-fixtures.js";
+import { Cluster } from "./cluster.js";
+import { compactAndTrim, loadEditor } from "./yjs-fixtures.js";
+
+vi.setConfig({ testTimeout: 120_000 });
+
+declare const gemlog: typeof import("./stock-provider-workload.js");
+
+let cluster: Cluster;
+let url: string;
+let browser: ClientBrowser;
+
+beforeAll(async () => {
+  browser = await startBrowser("stock-provider-workload.ts");
+  cluster = await Cluster.start(
+    { GEMLOG_CORS_ORIGINS: browser.origin },
+    "--servers=1",
+    "--controllers=1",
+  );
+  [{ httpUrl: url }] = await cluster.getServers();
+});
+
+afterAll(() => Promise.all([browser?.close(), cluster?.remove()]));
+
+async function connectStockEditor(base: string, docId: string) {
+  const tab = await browser.openTab();
+  onTestFinished(() => tab.close());
+  const editor = await tab.evaluateHandle(
+    ([baseUrl, docId]) => new gemlog.StockEditor(baseUrl, docId),
+    [`${url}/v1/stream/${base}`, encodeURIComponent(docId)],
+  );
+  const connect = () => editor.evaluate(({ provider }) => provider.connect());
+  await connect();
+  return {
+    editor,
+    connect,
+    disconnect: () => editor.evaluate(({ provider }) => provider.disconnect()),
+    getText: () => editor.evaluate(({ doc }) => doc.getText().toJSON()),
+    getErrors: () => editor.evaluate(({ errors }) => errors.join()),
+    appendText: (text: string) =>
+      editor.evaluate((editor, text) => editor.appendText(text), text),
+  };
+}
+
+test.each([{ edits: true }, { edits: false }])(
+  "outside http-yjs-prefixes it neither changes nor closes a document, with edits=$edits",
+  async ({ edits }) => {
+    const log = `other/docs/${edits}`;
+    const own = await loadEditor(openClient(url), log);
+    await own.saveText("own");
+    const stock = await connectStockEditor("other", String(edits));
+
+    if (edits) {
+      await stock.appendText(" stock");
+      expect(await stock.getErrors()).toContain("Bad Request");
+    }
+    await stock.disconnect();
+
+    expect(await openClient(url).read(log)).toMatchObject({
+      closed: false,
+      nextEntryNumber: 2,
+    });
+  },
+);
+
+test("it shares edits and awareness, and saves after a reconnection", async () => {
+  const own = await loadEditor(openClient(url), "notes/docs/a plan?");
+  await own.saveText("own");
+  own.provider.awareness.setLocalState({ name: "Ada" });
+  const stock = await connectStockEditor("notes", "a plan?");
+  expect(await stock.getText()).toBe("own");
+  await stock.editor.evaluate(({ awareness }) =>
+    awareness.setLocalState({ name: "Bob" }),
+  );
+  await pollValue(() => [
+    ...own.provider.awareness.getStates().values(),
+  ]).toContainEqual({ name: "Bob" });
+  await pollValue(() =>
+    stock.editor.evaluate(({ awareness }) => [
+      ...awareness.getStates().values(),
+    ]),
+  ).toContainEqual({ name: "Ada" });
+
+  await stock.appendText(" first");
+  await stock.disconnect();
+  await stock.connect();
+  await stock.appendText(" second");
+
+  await pollValue(own.getText).toBe("own first second");
+  await own.saveText(" own");
+  await pollValue(stock.getText).toBe("own first second own");
+  expect(await stock.getErrors()).toBe("");
+});
+
+test("an edit while it is disconnected is dropped, and hides its later ones", async () => {
+  const stock = await connectStockEditor("notes", "dropped");
+  await stock.appendText("stored");
+  await stock.disconnect();
+  await stock.appendText(" dropped");
+  await stock.connect();
+  await stock.appendText(" hidden");
+
+  const own = await loadEditor(openClient(url), "notes/docs/dropped");
+
+  expect(own.getText()).toBe("stored");
+});
+
+test("it cannot open a trimmed document", async () => {
+  const own = await loadEditor(openClient(url), "notes/docs/trimmed");
+  await own.saveText("trimmed");
+  await compactAndTrim(own.provider);
+  await own.saveText(" retained");
+
+  const stock = await connectStockEditor("notes", "trimmed");
+
+  expect(await stock.getText()).toBe("");
+});
