@@ -26,7 +26,9 @@ import io.gemlog.storage.state.ShardLogs;
 import io.gemlog.storage.state.ShardState;
 import io.gemlog.storage.wal.WalBatch;
 import io.gemlog.storage.wal.WalEntryType;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,11 @@ final class DiskShard implements ShardStorage {
 
   /** No file stores this, so a start assumes that all committed changes were copied. */
   private long maxCopiedSequence;
+
+  /**
+   * The highest stored sequence when each chunk was first reported, so its range stays the same.
+   */
+  private final Map<ChunkId, Long> damagedThroughSequences = new HashMap<>();
 
   private boolean changed;
 
@@ -297,9 +304,18 @@ final class DiskShard implements ShardStorage {
     // Every replica asks at every heartbeat, and the streams were a tenth of an idle server's CPU.
     return damage.isEmpty()
         ? List.of()
-        : damage.getUnrepairedChunks(state.logs).stream()
-            .map(chunk -> new DamagedRange(chunk.getId(), chunk.getRange()))
-            .toList();
+        : damage.getUnrepairedChunks(state.logs).stream().map(this::toDamagedRange).toList();
+  }
+
+  /**
+   * After a split, a chunk can also have the later sequences of a sibling, which no replica of this
+   * shard would supply.
+   */
+  private DamagedRange toDamagedRange(Chunk chunk) {
+    long throughSequence =
+        damagedThroughSequences.computeIfAbsent(
+            chunk.getId(), _ -> Math.max(getCommitSequence(), maxCopiedSequence));
+    return new DamagedRange(chunk.getId(), chunk.getRange().limitToSequences(0, throughSequence));
   }
 
   @Override
@@ -342,6 +358,7 @@ final class DiskShard implements ShardStorage {
         restoreChanges(changes);
         maxCopiedSequence = Math.max(maxCopiedSequence, range.range().throughSequence());
         damage.markRepaired(chunk, state.logs);
+        damagedThroughSequences.remove(chunk.getId());
         if (damage.retireChunks(state.logs)) {
           groupCommit.requestCheckpoint();
         }

@@ -152,6 +152,28 @@ final class SplitTest {
     assertShardHolds(QUARTERS, 2, ENTRY_COUNT);
   }
 
+  /** No other replica of the half has committed a later sequence, so none would supply it. */
+  @Test
+  void aDamagedRangeEndsAtTheCommitSequenceOfItsHalf() {
+    StorageFixture small = new StorageFixture();
+    small.storage.openShard(0);
+    small.storage.applyShardMap(HALVES, _ -> true);
+    small.appendEntries(0, NAMES.getFirst(), 1);
+    small.appendEntries(1, NAMES.getLast(), 3);
+    small.restartAfterPowerLoss();
+    small.disk.flipBit(small.listFiles(DataDirectory.RUN_PREFIX).getFirst(), 0);
+    small.restartAfterPowerLoss();
+    ShardStorage half = small.storage.openShard(0);
+    StorageFixture.<List<LogName>>startQuery(query -> half.listNames("", null, 10, query));
+    small.waitUntil(() -> !half.getDamagedRanges().isEmpty());
+
+    List<DamagedRange> ranges = half.getDamagedRanges();
+
+    assertThat(ranges).extracting(damaged -> damaged.range().throughSequence()).containsExactly(1L);
+    small.appendEntries(0, NAMES.getFirst(), 1);
+    assertThat(half.getDamagedRanges()).isEqualTo(ranges);
+  }
+
   @Test
   void aDamagedChunkOfBothHalvesStaysUntilBothHaveRepairedIt() {
     // One chunk then has the first and the last name, and its first block is corrupt.

@@ -186,7 +186,7 @@ class RecoveryTest {
     new DataDirectory(fixture.machine.getProcess().getDisk(), 0)
         .replaceFile(
             DataDirectory.IDENTITY, writer -> writer.writeInt(Identity.FORMAT_VERSION + 1));
-    assertStartIsRefused("has format-version=3");
+    assertStartIsRefused("has format-version=" + (Identity.FORMAT_VERSION + 1));
   }
 
   @Test
