@@ -8,17 +8,15 @@ import io.gemlog.storage.memtable.ChangeBuffer;
 import io.gemlog.storage.state.Prefetcher;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of every log of one shard, in a linear-probing table of 32-byte slots that is 71% to
  * 80% full. Once a log has properties, each slot also refers to a shared {@link PropertySummary}.
- * Once a log has an entry number of 2^31, each slot has 8 more bytes. A slot number is valid until
- * the next insertion. Owned by one thread.
+ * Once a log has an entry number of 2^31, each slot has 8 more bytes, and also once a recreated log
+ * is trimmed. A slot number is valid until the next insertion. Owned by one thread.
  */
 public final class LogIndex {
   private static final int FINGERPRINT_HIGH = 0;
@@ -54,13 +52,13 @@ public final class LogIndex {
   /** A replica's part of the name and the timer that the primary keeps for an expiring log. */
   private static final int TIMER_BYTES = 256;
 
-  /** An entry of {@link #trimmedCreatedAfters}, with its key and value. */
-  private static final int CREATED_AFTER_BYTES = 88;
-
   private SharedSummaries sharedSummaries = new SharedSummaries();
 
-  /** Only for recreated logs that were trimmed. Until then, it precedes the first entry number. */
-  private final Map<NameHasher.Fingerprint, Long> trimmedCreatedAfters = new HashMap<>();
+  /**
+   * By slot, how many entries a recreated log has lost from its start. Null while none has lost
+   * any. No limit refuses a trim, so a log's charge includes this.
+   */
+  private long @Nullable [] trimmedCounts;
 
   /** By slot, with null for a log without properties. Null while no log has had any. */
   private @Nullable LogProperties @Nullable [] summaries;
@@ -89,7 +87,7 @@ public final class LogIndex {
   void clear() {
     Arrays.fill(words, 0);
     sharedSummaries = new SharedSummaries();
-    trimmedCreatedAfters.clear();
+    trimmedCounts = null;
     summaries = null;
     logCount = 0;
     deletedLogCount = 0;
@@ -107,7 +105,6 @@ public final class LogIndex {
   public long estimateHeapBytes() {
     return (long) logCount * MAX_BYTES_PER_LOG
         + (long) sharedSummaries.getExpiringLogCount() * TIMER_BYTES
-        + (long) trimmedCreatedAfters.size() * CREATED_AFTER_BYTES
         + sharedSummaries.getHeapBytes();
   }
 
@@ -115,7 +112,8 @@ public final class LogIndex {
     return (long) capacity
         * (SLOT_WORDS * Long.BYTES
             + (summaries == null ? 0 : Integer.BYTES)
-            + (highBits == null ? 0 : Long.BYTES));
+            + (highBits == null ? 0 : Long.BYTES)
+            + (trimmedCounts == null ? 0 : Long.BYTES));
   }
 
   /** Returns the slot of the log, or else the free slot that {@link #putState} would use. */
@@ -164,10 +162,8 @@ public final class LogIndex {
     long high = highBits == null ? 0 : highBits[slot / SLOT_WORDS];
     long first =
         (high >>> Integer.SIZE << FIRST_NUMBER_BITS) | ((low & ~SIGN_BIT) >>> Integer.SIZE);
-    long createdAfter =
-        hasCreatedAfter(slot)
-            ? trimmedCreatedAfters.getOrDefault(getFingerprint(slot), first - 1)
-            : 0;
+    long trimmedCount = trimmedCounts == null ? 0 : trimmedCounts[slot / SLOT_WORDS];
+    long createdAfter = hasCreatedAfter(slot) ? first - 1 - trimmedCount : 0;
     return new LogState(low < 0, first, joinHalves(high, low), getSummary(slot), createdAfter);
   }
 
@@ -198,11 +194,8 @@ public final class LogIndex {
     words[slot + FINGERPRINT_HIGH] = fingerprint.high();
     words[slot + FINGERPRINT_LOW] = joinHalves(tailPointer, fingerprint.low());
     long createdAfter = state.createdAfter();
-    if (createdAfter > 0 && createdAfter != state.firstEntryNumber() - 1) {
-      trimmedCreatedAfters.put(fingerprint, createdAfter);
-    } else if (hasCreatedAfter(slot)) {
-      trimmedCreatedAfters.remove(fingerprint);
-    }
+    long trimmedCount = createdAfter > 0 ? state.firstEntryNumber() - 1 - createdAfter : 0;
+    trimmedCounts = putValue(trimmedCounts, slot, trimmedCount);
     words[slot + SEQUENCE] = sequence | (createdAfter > 0 ? SIGN_BIT : 0);
     putEntryNumbers(slot, state);
   }
@@ -216,7 +209,6 @@ public final class LogIndex {
     if (!getSummary(freeSlot).isEmpty()) {
       replaceSummary(freeSlot, LogProperties.EMPTY);
     }
-    trimmedCreatedAfters.remove(fingerprint);
     deletedLogCount -= exists(freeSlot) ? 0 : 1;
     // Moves back each later log of the probe sequence that the free slot would hide.
     for (int slot = getNextSlot(freeSlot); getSequence(slot) != 0; slot = getNextSlot(slot)) {
@@ -238,6 +230,9 @@ public final class LogIndex {
     if (highBits != null) {
       highBits[target / SLOT_WORDS] = highBits[source / SLOT_WORDS];
     }
+    if (trimmedCounts != null) {
+      trimmedCounts[target / SLOT_WORDS] = trimmedCounts[source / SLOT_WORDS];
+    }
     if (summaries != null) {
       summaries[target / SLOT_WORDS] = summaries[source / SLOT_WORDS];
       summaries[source / SLOT_WORDS] = null;
@@ -250,12 +245,16 @@ public final class LogIndex {
     words[slot + ENTRY_NUMBERS] =
         (joinHalves(first, last) & ~SIGN_BIT) | (state.exists() ? SIGN_BIT : 0);
     long high = joinHalves(first >>> FIRST_NUMBER_BITS, last >>> Integer.SIZE);
-    if (highBits == null && high != 0) {
-      highBits = new long[capacity];
+    highBits = putValue(highBits, slot, high);
+  }
+
+  /** Returns {@code column} with {@code value} in {@code slot}. Null stands for only zeros. */
+  private long @Nullable [] putValue(long @Nullable [] column, int slot, long value) {
+    long[] result = column == null && value != 0 ? new long[capacity] : column;
+    if (result != null) {
+      result[slot / SLOT_WORDS] = value;
     }
-    if (highBits != null) {
-      highBits[slot / SLOT_WORDS] = high;
-    }
+    return result;
   }
 
   /** Returns the low 32 bits of {@code upper}, above those of {@code lower}. */
@@ -353,6 +352,8 @@ public final class LogIndex {
     summaries = summaries == null ? null : new LogProperties[newCapacity];
     long[] previousHighBits = highBits;
     highBits = highBits == null ? null : new long[newCapacity];
+    long[] previousTrimmedCounts = trimmedCounts;
+    trimmedCounts = trimmedCounts == null ? null : new long[newCapacity];
     words = new long[Math.multiplyExact(newCapacity, SLOT_WORDS)];
     capacity = newCapacity;
     for (int source = 0; source < previous.length; source += SLOT_WORDS) {
@@ -364,6 +365,9 @@ public final class LogIndex {
         System.arraycopy(previous, source, words, slot, SLOT_WORDS);
         if (highBits != null && previousHighBits != null) {
           highBits[slot / SLOT_WORDS] = previousHighBits[source / SLOT_WORDS];
+        }
+        if (trimmedCounts != null && previousTrimmedCounts != null) {
+          trimmedCounts[slot / SLOT_WORDS] = previousTrimmedCounts[source / SLOT_WORDS];
         }
         if (summaries != null && previousSummaries != null) {
           summaries[slot / SLOT_WORDS] = previousSummaries[source / SLOT_WORDS];

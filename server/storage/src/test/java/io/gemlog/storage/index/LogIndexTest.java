@@ -10,6 +10,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +19,7 @@ class LogIndexTest {
   private final NameHasher hasher = new NameHasher(1, 2);
 
   @Test
-  void createdAfterCostsMemoryOnlyInARecreatedLogThatWasTrimmed() {
+  void noTrimOfARecreatedLogIsChargedToTheIndex() {
     LogIndex index = new LogIndex();
     NameHasher.Fingerprint fingerprint = computeFingerprint(1);
     LogState recreated = LogState.ofDeleted(5).withEntryRange(6, 9);
@@ -37,7 +38,28 @@ class LogIndexTest {
       assertThat(loaded.getState(loaded.findSlot(fingerprint))).isEqualTo(state);
       assertThat(loaded.getSequence(loaded.findSlot(fingerprint))).isEqualTo(heapBytes.size());
     }
-    assertThat(heapBytes).containsExactly(64L, 64L, 64L, 152L, 64L);
+    assertThat(heapBytes).containsOnly(64L);
+  }
+
+  @Test
+  void trimmedRecreatedLogsStayWithinTheirChargeThroughResizesAndRemovals() {
+    LogIndex index = new LogIndex();
+    IntFunction<LogState> states = n -> LogState.ofDeleted(n).withEntryRange(n + 3, n + 9);
+    for (int number = 1; number <= 20_000; number++) {
+      NameHasher.Fingerprint fingerprint = computeFingerprint(number);
+      index.putState(index.prepareSlot(fingerprint), fingerprint, 1, states.apply(number), 0);
+    }
+    assertThat(index.estimateHeapBytes()).isEqualTo(64L * 20_000);
+    assertThat(index.getTableBytes()).isLessThan(index.estimateHeapBytes());
+
+    for (int number = 1; number <= 15_000; number++) {
+      index.removeLog(computeFingerprint(number));
+    }
+
+    for (int number = 15_001; number <= 20_000; number++) {
+      assertThat(index.getState(index.findSlot(computeFingerprint(number))))
+          .isEqualTo(states.apply(number));
+    }
   }
 
   @ParameterizedTest
