@@ -31,6 +31,12 @@ public record ChangeSearch(
   /** A scan ends after about this many logs of any prefix, so that others get their turn. */
   private static final int MAX_SCANNED_NAMES = 1 << 14;
 
+  /**
+   * A page ends after a selected name, or where a bucket of this many low bits of the hash begins.
+   * Any other end would reveal the hash of a name with another prefix.
+   */
+  private static final int BUCKET_BITS = 16;
+
   private static final int MAX_PAGE_BYTES = 128 << 10;
 
   /** The selected names before {@code next}, in order. */
@@ -83,25 +89,24 @@ public record ChangeSearch(
     List<LogName> names = new ArrayList<>();
     int pageBytes = 0;
     EncodedChange change = cursor.seek(key -> start.followsName(key.name()));
-    LogName previous = null;
-    for (int scannedCount = 0; change != null && !isAfterEnd(change.key().name()); scannedCount++) {
+    long previousBucket = start.hash() >>> BUCKET_BITS;
+    int scannedCount = 0;
+    while (change != null && !isAfterEnd(change.key().name())) {
       LogName name = change.key().name();
-      long hash = name.getRoutingHash();
-      boolean full = names.size() == maxNames || pageBytes >= MAX_PAGE_BYTES;
-      if (previous != null
-          && hash > previous.getRoutingHash()
-          && (full || scannedCount >= MAX_SCANNED_NAMES)) {
-        return new Page(names, ScanPoint.ofHash(hash));
-      }
-      if (full) {
-        // A cursor may reveal only names with its prefix.
-        return new Page(names, new ScanPoint(hash, names.getLast()));
+      long bucket = name.getRoutingHash() >>> BUCKET_BITS;
+      if (bucket > previousBucket && scannedCount >= MAX_SCANNED_NAMES) {
+        return new Page(names, ScanPoint.ofHash(bucket << BUCKET_BITS));
       }
       if (matchesPrefix(name) && hasLaterChange(cursor, name)) {
         names.add(name);
         pageBytes += name.getBytes().length;
+        if (names.size() == maxNames || pageBytes >= MAX_PAGE_BYTES) {
+          return new Page(names, new ScanPoint(name.getRoutingHash(), name));
+        }
       }
-      previous = name;
+      // The caller chooses the start, and must not learn which names precede it in its bucket.
+      scannedCount += bucket > start.hash() >>> BUCKET_BITS ? 1 : 0;
+      previousBucket = bucket;
       change = cursor.seek(key -> key.name().compareTo(name) <= 0);
     }
     return createLastPage(names);
