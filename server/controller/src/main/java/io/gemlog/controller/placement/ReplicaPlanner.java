@@ -6,9 +6,11 @@ import static java.util.stream.Collectors.toList;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One round of replica moves: repairs first, then failure domains, then balance. */
@@ -215,7 +217,6 @@ final class ReplicaPlanner {
   void balanceReplicas(List<ShardConfiguration> shards, List<Server> receivers) {
     // If every shard has one replica in each zone, only the servers of a zone can be equal.
     receivers.stream()
-        .filter(server -> !server.hasLowDisk())
         .collect(
             groupingBy(
                 server -> layout.hasZonePerReplica() ? server.zone : "",
@@ -231,10 +232,16 @@ final class ReplicaPlanner {
     }
   }
 
-  private void balanceGroup(List<ShardConfiguration> shards, List<Server> receivers) {
-    double mean = receivers.stream().mapToInt(server -> server.replicaCount).average().orElse(0);
+  private void balanceGroup(List<ShardConfiguration> shards, List<Server> group) {
+    List<Server> receivers = group.stream().filter(server -> !server.hasLowDisk()).toList();
+    // A server with a low disk receives nothing, so it counts only if it has replicas to give.
+    double receiverMean = summarizeCounts(receivers.stream()).getAverage();
+    IntSummaryStatistics counts =
+        summarizeCounts(
+            group.stream()
+                .filter(server -> !server.hasLowDisk() || server.replicaCount > receiverMean));
+    double mean = counts.getAverage();
     double tolerance = Math.max(1, mean * BALANCE_TOLERANCE);
-    int maxCount = receivers.stream().mapToInt(server -> server.replicaCount).max().orElse(0);
     for (Server receiver : receivers) {
       boolean moved = true;
       while (moved && receiver.learnerCount < maxLearners && evaluationCount <= MAX_EVALUATIONS) {
@@ -244,10 +251,14 @@ final class ReplicaPlanner {
         donorThreshold = Math.max(donorThreshold, receiver.replicaCount + 1);
         moved =
             receiver.replicaCount < mean
-                && maxCount > donorThreshold
+                && counts.getMax() > donorThreshold
                 && moveReplica(shards, receiver, donorThreshold, mean);
       }
     }
+  }
+
+  private static IntSummaryStatistics summarizeCounts(Stream<Server> servers) {
+    return servers.mapToInt(server -> server.replicaCount).summaryStatistics();
   }
 
   private boolean moveReplica(

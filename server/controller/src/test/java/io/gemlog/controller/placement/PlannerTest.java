@@ -208,6 +208,15 @@ class PlannerTest {
   }
 
   @Test
+  void addedServersTakeReplicasFromLowDisks() {
+    placeShards(3, 12, 1);
+    addServers(4, 5);
+    List.of(1, 2, 3).forEach(id -> availabilities.put(id, Availability.LOW_DISK));
+
+    assertThat(planRound()).flatMap(Assignment::targets).contains(4, 5);
+  }
+
+  @Test
   void lowDiskCancelsAMoveButStillRestoresACopy() {
     placeShards(3, 1, 1);
     addServers(4, 4);
