@@ -120,7 +120,7 @@ public final class DiskStorage implements Storage {
     entryReader = new EntryReader(context.loop(), settings, queries);
     nameCache = new NameCache(context.loop(), settings.get(StorageSettings.READ_CACHE_SIZE));
     pageReader = new PageReader(context.loop(), settings, store, queries);
-    space = new SpaceMonitor(store, memtables, settings);
+    space = new SpaceMonitor(store, memtables, context.spaceLedger(), settings);
     WalSegments segments =
         new WalSegments(directory, workers, space, settings, recovery.segments());
     wal = new WriteAheadLog(context.loop(), workers, segments, marker, image);

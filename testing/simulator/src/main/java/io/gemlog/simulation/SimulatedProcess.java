@@ -7,6 +7,7 @@ import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.SpaceLedger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ public final class SimulatedProcess implements EventLoop {
   private final SplittableRandom schedulingRandom;
   private final SplittableRandom random;
   private final ProcessNetwork network;
+  private final SpaceLedger spaceLedger = new SpaceLedger();
   private final ProcessDisk disk;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
@@ -74,7 +76,7 @@ public final class SimulatedProcess implements EventLoop {
     int partition = settings.get(NodeSettings.PARTITION);
     Disk directory =
         partition == 0 ? disk : new ProcessDisk(simulation, machine.getDisk(), this, partition);
-    return new NodeContext(this, network, directory, settings);
+    return new NodeContext(this, network, directory, spaceLedger, settings);
   }
 
   public boolean isRunning() {

@@ -29,6 +29,7 @@ public final class FaultInjector {
         context.loop(),
         new LossyNetwork(network, faults, new DelayedInput(context.loop(), faults)),
         new DelayedDisk(context.disk(), faults),
+        context.spaceLedger(),
         context.settings());
   }
 }

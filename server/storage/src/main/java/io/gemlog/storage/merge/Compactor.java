@@ -143,7 +143,10 @@ public final class Compactor {
     checkpoint.runs().stream()
         .filter(run -> run.needsTimestamps().get())
         .forEach(run -> addRewrite(Rewrite.ofUnknownSize(run)));
-    Stream<Rewrite> candidates = rewritesByName.values().stream().filter(this::canStart);
+    long roomBytes = space.getMergeRoomBytes();
+    Stream<Rewrite> candidates =
+        rewritesByName.values().stream()
+            .filter(rewrite -> canStart(rewrite) && rewrite.liveBytes() <= roomBytes);
     Optional<Rewrite> selected =
         oldestIsNext
             ? candidates.findFirst()
@@ -167,6 +170,7 @@ public final class Compactor {
     List<Run> inputs = selected.inputs();
     compacting = true;
     rewriteIsNext = inputs.size() > 1;
+    space.setMergeBytes(inputs.stream().mapToLong(Run::getSizeBytes).sum());
     RunMerge merge =
         new RunMerge(checkpoint, inputs, selected.outputLevel(), workers, purger.createCollector());
     workers.submitTask(
@@ -191,6 +195,7 @@ public final class Compactor {
   /** The next {@link #startDueWork} tries again, if the disk has room for the whole input. */
   private void postponeCompaction(List<Run> inputs) {
     compacting = false;
+    space.setMergeBytes(0);
     if (inputs.size() == 1) {
       rewritesByName.put(inputs.getFirst().name(), Rewrite.ofUnknownSize(inputs.getFirst()));
     }
@@ -208,6 +213,7 @@ public final class Compactor {
 
   private void finishCompaction() {
     compacting = false;
+    space.setMergeBytes(0);
     startDueWork();
   }
 }

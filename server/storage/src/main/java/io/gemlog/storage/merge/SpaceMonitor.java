@@ -1,7 +1,10 @@
 package io.gemlog.storage.merge;
 
 import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.SpaceLedger;
+import io.gemlog.runtime.SpaceLedger.Demand;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.storage.checkpoint.Checkpoint;
 import io.gemlog.storage.checkpoint.Store;
@@ -15,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Measures the free space, and decides what it may be used for. Space is freed by rewriting a run,
- * so the disk is full once only {@code disk-reserve} and the size of the largest run remain. Owned
- * by the loop. See journal/full-disk.md.
+ * so the disk is full once only {@code disk-reserve} and the size of the largest run remain, which
+ * may be that of another partition. Owned by the loop. See journal/full-disk.md.
  */
 public final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
@@ -38,10 +41,13 @@ public final class SpaceMonitor {
 
   private final Store store;
   private final Memtables memtables;
+  private final SpaceLedger ledger;
+  private final int partition;
   private final long reserveBytes;
   private final long workingBytes;
   private final long minFreeBytes;
   private DiskSpace space = DiskSpace.AMPLE;
+  private Demand demand = Demand.NONE;
   private long freeBytes;
   private long headroomBytes;
   private long unmeasuredLogBytes;
@@ -53,9 +59,12 @@ public final class SpaceMonitor {
   /** The free space beyond {@code minFreeBytes} at which the disk is full. Workers read it. */
   private volatile long fullThresholdBytes;
 
-  public SpaceMonitor(Store store, Memtables memtables, Settings settings) throws IOException {
+  public SpaceMonitor(Store store, Memtables memtables, SpaceLedger ledger, Settings settings)
+      throws IOException {
     this.store = store;
     this.memtables = memtables;
+    this.ledger = ledger;
+    partition = settings.get(NodeSettings.PARTITION);
     reserveBytes = settings.get(StorageSettings.DISK_RESERVE);
     workingBytes = Math.min(reserveBytes, MAX_WORKING_BYTES);
     minFreeBytes = getMinFreeBytes(settings);
@@ -120,7 +129,22 @@ public final class SpaceMonitor {
 
   long getMaxMergeBytes() {
     long newLargestBytes = (Math.max(0, headroomBytes) + workingBytes) / MERGE_DIVISOR;
-    return Math.min(Math.max(getLargestRunBytes(), newLargestBytes), freeBytes - minFreeBytes);
+    return Math.min(Math.max(getLargestRunBytes(), newLargestBytes), getMergeRoomBytes());
+  }
+
+  /** Returns the most that a merge may write beside the running merges of other partitions. */
+  long getMergeRoomBytes() {
+    return freeBytes - minFreeBytes - ledger.getSiblingDemand(partition).mergeBytes();
+  }
+
+  /** Records the most that this partition's running merge writes, or 0 once it has ended. */
+  void setMergeBytes(long mergeBytes) {
+    publishDemand(new Demand(demand.pendingBytes(), demand.largestRunBytes(), mergeBytes));
+  }
+
+  private void publishDemand(Demand next) {
+    demand = next;
+    ledger.putDemand(partition, next);
   }
 
   public void recordLogWrite(int sizeBytes) {
@@ -159,12 +183,12 @@ public final class SpaceMonitor {
   private void applyMeasurement(Measurement measurement) {
     freeBytes = measurement.freeBytes();
     long flushBytes = memtables.estimateFlushBytes();
-    long spareBytes =
-        freeBytes
-            + measurement.transientBytes()
-            - flushBytes
-            - store.getCheckpoint().propertyRuns().reservedBytes()
-            - getLargestRunBytes();
+    long rebuildBytes = store.getCheckpoint().propertyRuns().reservedBytes();
+    long pendingBytes = flushBytes + rebuildBytes - measurement.transientBytes();
+    publishDemand(new Demand(pendingBytes, getLargestRunBytes(), demand.mergeBytes()));
+    Demand siblings = ledger.getSiblingDemand(partition);
+    long largestRunBytes = Math.max(demand.largestRunBytes(), siblings.largestRunBytes());
+    long spareBytes = freeBytes - pendingBytes - siblings.pendingBytes() - largestRunBytes;
     headroomBytes = spareBytes - reserveBytes;
     boolean wasFull = space.isFull();
     if (spareBytes < workingBytes / 2) {
@@ -175,13 +199,13 @@ public final class SpaceMonitor {
       space = headroomBytes < workingBytes ? DiskSpace.LOW : DiskSpace.AMPLE;
     }
     writeBytes = space == DiskSpace.EXHAUSTED ? 0 : flushBytes + workingBytes / 2 - minFreeBytes;
-    fullThresholdBytes = flushBytes + getLargestRunBytes() + reserveBytes - minFreeBytes;
+    fullThresholdBytes = flushBytes + largestRunBytes + reserveBytes - minFreeBytes;
     if (space.isFull() && !wasFull) {
       LOG.warn(
           "The disk is full: freeBytes={} are needed for disk-reserve={} and to rewrite largestRunBytes={}",
           freeBytes,
           reserveBytes,
-          getLargestRunBytes());
+          largestRunBytes);
     } else if (wasFull && !space.isFull()) {
       LOG.info("The disk is no longer full: freeBytes={}", freeBytes);
     }

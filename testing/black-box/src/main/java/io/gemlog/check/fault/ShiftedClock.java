@@ -41,7 +41,8 @@ public final class ShiftedClock implements EventLoop {
   public static NodeContext wrapContext(NodeContext context, Path dataDirectory)
       throws IOException {
     EventLoop loop = new ShiftedClock(context.loop(), mapOffset(dataDirectory));
-    return new NodeContext(loop, context.network(), context.disk(), context.settings());
+    return new NodeContext(
+        loop, context.network(), context.disk(), context.spaceLedger(), context.settings());
   }
 
   /** Sets how far the server that has {@code dataDirectory} is ahead of the machine's clock. */

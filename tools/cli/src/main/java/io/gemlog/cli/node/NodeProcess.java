@@ -21,6 +21,7 @@ import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.PrivateFiles;
 import io.gemlog.runtime.Setting;
 import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.SpaceLedger;
 import io.gemlog.runtime.netty.ConnectionSettings;
 import io.gemlog.runtime.netty.NettyRuntime;
 import io.gemlog.runtime.security.NodeCredentials;
@@ -72,6 +73,7 @@ final class NodeProcess {
   private final Logger logger = LoggerFactory.getLogger(NodeProcess.class);
   private final AsynchronousOutput logOutput = new AsynchronousOutput(System.err);
   private final NodeId id;
+  private final SpaceLedger spaceLedger = new SpaceLedger();
 
   /** Collecting a disk would release the lock of its directory. */
   private final List<LocalDisk> disks = new ArrayList<>();
@@ -99,7 +101,7 @@ final class NodeProcess {
     PartitionLayout.storeCountIfNew(settings);
     NettyRuntime runtime =
         new NettyRuntime(id.toString(), process::haltProcess, credentials, firstSettings);
-    NodeContext nodeContext = createContext(runtime, disk, firstSettings);
+    NodeContext nodeContext = process.createContext(runtime, disk, firstSettings);
     if (id.role() == NodeId.Role.SERVER && StorageFormat.needsMigration(disk)) {
       CountDownLatch gate = new CountDownLatch(1);
       runtime.execute(() -> MigrationGate.waitForControllers(nodeContext, gate::countDown));
@@ -196,12 +198,11 @@ final class NodeProcess {
     return disk;
   }
 
-  private static NodeContext createContext(
-      NettyRuntime runtime, LocalDisk disk, Settings settings) {
+  private NodeContext createContext(NettyRuntime runtime, LocalDisk disk, Settings settings) {
     // Behind NAT, a partition may not reach its siblings at the advertised address.
     runtime.redirectAddress(
         settings.get(NodeSettings.ADDRESS), NodeSettings.getBindAddress(settings));
-    return new NodeContext(runtime, runtime, disk, settings);
+    return new NodeContext(runtime, runtime, disk, spaceLedger, settings);
   }
 
   /** Recovers the other partitions in parallel, once the first has the directory and the port. */
