@@ -119,7 +119,7 @@ public record ClusterReport(
         status.controllers().stream().map(ClusterReport::createRow).toList(),
         status.arbiters().stream().map(ArbiterId::toString).toList(),
         status.servers().stream()
-            .map(server -> createRow(server, loads.get(server.info().id())))
+            .map(server -> createRow(server, loads.get(server.info().id()), statistics))
             .toList(),
         status.degradedShards(),
         status.blockedShards(),
@@ -178,13 +178,30 @@ public record ClusterReport(
         controller.lagEntryCount());
   }
 
-  private static ServerRow createRow(ServerStatus server, @Nullable Load load) {
+  private static ServerRow createRow(
+      ServerStatus server, @Nullable Load load, List<ServerStatistics> statistics) {
     String state = server.live() ? "up" : "down";
     if (server.quarantined()) {
       state += ",quarantined";
     }
     if (server.live() && server.slowCause() != null) {
       state += ",slow:" + server.slowCause().name().toLowerCase(Locale.ROOT);
+    }
+    // One full partition refuses the writes to its shards. A starting one reports no limit yet.
+    List<ServerStatistics> partitions =
+        statistics.stream()
+            .filter(partition -> Partitions.isSameServer(partition.serverId(), server.info().id()))
+            .filter(partition -> partition.getValue(Metric.LOG_INDEX_LIMIT_BYTES) > 0)
+            .toList();
+    if (partitions.stream().anyMatch(own -> own.getValue(Metric.DISK_HEADROOM_BYTES) == 0)) {
+      state += ",disk-full";
+    }
+    if (partitions.stream()
+        .anyMatch(
+            own ->
+                own.getValue(Metric.LOG_INDEX_BYTES)
+                    >= own.getValue(Metric.LOG_INDEX_LIMIT_BYTES))) {
+      state += ",index-full";
     }
     if (server.drainState() != DrainState.ACTIVE) {
       state += "," + server.drainState().name().toLowerCase(Locale.ROOT);

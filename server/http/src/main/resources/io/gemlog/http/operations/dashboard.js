@@ -58,6 +58,8 @@ function summarizeReport(report) {
   const checks = [
     ["error", blockedShards.length, `${ofShards} need an operator`],
     ["error", unavailableCount, `${ofShards} are unavailable`],
+    ["error", countServers("disk-full"), `${ofServers} have a full disk`],
+    ["error", countServers("index-full"), `${ofServers} have a full log index`],
     [
       "warning",
       withoutPrimaryCount - unavailableCount,

@@ -49,6 +49,8 @@ final class AdminStatusCommand extends Subcommand {
       }
       streams.printLine(summarizeShards(report));
 
+      printFullServers(report, "disk-full", "Full disks refuse appends on ", streams);
+      printFullServers(report, "index-full", "Full log indexes refuse new logs on ", streams);
       if (report.splits().pendingCount() > 0) {
         String reason = report.splits().waitReason();
         streams.printLine(
@@ -74,6 +76,18 @@ final class AdminStatusCommand extends Subcommand {
           table.printTo(streams);
         }
       }
+    }
+  }
+
+  private static void printFullServers(
+      ClusterReport report, String flag, String label, StandardStreams streams) throws IOException {
+    List<String> ids =
+        report.servers().stream()
+            .filter(row -> row.state().contains(flag))
+            .map(ServerRow::id)
+            .toList();
+    if (!ids.isEmpty()) {
+      streams.printLine(label + Table.abbreviateList(ids));
     }
   }
 
