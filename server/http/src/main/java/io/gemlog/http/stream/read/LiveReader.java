@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class LiveReader permits LongPoll, EventStream {
   private static final int RENEWALS_PER_TTL = 3;
 
+  /** A response that ends this soon after its last page needs no further restart of the TTL. */
+  private static final long MAX_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   final ReadCursor cursor;
   final Exchange exchange;
   private final LiveReaders readers;
@@ -29,6 +32,9 @@ public abstract sealed class LiveReader permits LongPoll, EventStream {
   private @Nullable Future<?> renewalTimer;
   private long renewalIntervalNanos;
   private boolean ended;
+
+  /** When the reader last got a result or a write, each of which has restarted the TTL. */
+  private long accessNanos;
 
   /** The condition under which the entries of a tail continue the last read. */
   private WriteCondition tailCondition = WriteCondition.NONE;
@@ -101,6 +107,7 @@ public abstract sealed class LiveReader permits LongPoll, EventStream {
       exchange.setDrainHandler(this::endEarly);
       readers.addReader(this);
     }
+    accessNanos = readers.loop.getNanoTime();
     scheduleTtlRenewal(result.state());
     tailCondition = LogTail.createCondition(result.state(), page.identity);
     cursor.advancePast(page);
@@ -142,6 +149,7 @@ public abstract sealed class LiveReader permits LongPoll, EventStream {
     } else if (exchange.getAuthorization().getRemainingNanos() <= 0) {
       endEarly(); // The timer is late if the cluster's clock has been corrected.
     } else if (page.endEntryNumber > cursor.getPosition()) {
+      accessNanos = readers.loop.getNanoTime();
       Page unseen = cursor.selectUnseen(page);
       cursor.advancePast(unseen);
       exchange.runGuarded(() -> handlePage(unseen));
@@ -202,6 +210,10 @@ public abstract sealed class LiveReader permits LongPoll, EventStream {
       }
       if (renewalTimer != null) {
         renewalTimer.cancel(false);
+      }
+      if (renewalIntervalNanos > 0
+          && readers.loop.getNanoTime() - accessNanos > MAX_RESPONSE_NANOS) {
+        var _ = cursor.restartTtl(); // The TTL counts from the end of the read.
       }
     }
   }

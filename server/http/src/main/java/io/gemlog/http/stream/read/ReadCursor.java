@@ -16,6 +16,7 @@ import io.gemlog.http.stream.format.SplitText;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.Offsets;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogState;
@@ -151,7 +152,20 @@ public final class ReadCursor {
     // Unlike a read of the state alone, a read beyond the end restarts the TTL.
     long from = position == NOW ? Long.MAX_VALUE : Math.max(position + 1, 1);
     return readEntries(range.withFrom(from), (int) Math.min(bounds.limit(), MAX_PAGE_ENTRIES))
-        .thenCompose(this::verifyOffsets);
+        .thenCompose(this::verifyOffsets)
+        .thenCompose(this::restartTtlIfSkipped);
+  }
+
+  /** The primary takes a read of no entries for one of the state, which restarts no TTL. */
+  private CompletableFuture<ReadPacer.Result> restartTtlIfSkipped(ReadPacer.Result result) {
+    if (bounds.limit() > 0
+        || LifecycleProperties.getNumber(result.state(), LifecycleProperties.TTL_SECONDS) < 0) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return restartTtl()
+        .thenCompose(
+            slice ->
+                slice.state().exists() ? CompletableFuture.completedFuture(result) : startRead());
   }
 
   /** Reads again once an offset of an earlier branch has proved to be valid in the result's. */
