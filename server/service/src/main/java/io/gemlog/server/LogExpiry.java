@@ -10,40 +10,39 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.replication.control.ClusterClock;
 import io.gemlog.runtime.EventLoop;
-import io.gemlog.runtime.MemoryAccount;
+import io.gemlog.server.ExpiryTimers.Timer;
 import io.gemlog.storage.ShardStorage;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the logs of one primary expire, and when {@link LogRetention} checks them. Owned by
  * the event loop.
  *
  * <p>A timer has the exact time of its log's last access. For a log without one, the {@link
- * TtlRecorder} has an upper bound. Each request tests its own log, and starts its timer. Timers
- * delete the logs that get no further request, and a slow scan, which starts long after the
- * failover, finds the inherited ones. It repeats if there was no memory for a timer.
+ * TtlRecorder} has an upper bound. Each request tests its own log, and starts its timer. Timers are
+ * only a cache of the next deadlines: an {@link ExpiryScan} finds the inherited logs, and repeats
+ * when an evicted timer would be due. See journal/expiry-scans.md.
  */
-final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
-  private static final long SCAN_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
-  private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+final class LogExpiry {
+  /** Leaves the first moment after a failover to the waiting requests. */
+  private static final long SCAN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** A timer and its entries in two collections, without the bytes of its name. */
-  private static final int TIMER_BYTES = 168;
+  /** Spreads the searches of inherited logs for aged entries over at most this long. */
+  private static final long MAX_FIRST_CHECK_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  private static final int SCAN_PAGE_NAMES = 256;
   private static final int MAX_TIMERS_PER_TICK = 256;
 
-  /** Bounds how late a timer notices that the clock has jumped past an expiry. */
-  private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
+  /** Prevents an overflow. */
+  private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.DAYS.toNanos(365);
+
+  /** Exceeds the difference between a server's own clock and the median. */
+  private static final long MAX_CLOCK_STEP_MILLIS = 2_000;
 
   /** The clock of the TTLs, and what is known about a log that has no timer. */
   interface AccessTimes {
@@ -53,27 +52,12 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     long getMaxAccessNanos(LogName name, LogState state);
   }
 
-  private static final class Timer {
-    final LogName name;
-    long accessNanos;
-
-    long retentionDueNanos = LogRetention.NO_CHECK;
-
-    /** Changes only while the timer is not in {@link #timers}. */
-    long dueNanos = Long.MAX_VALUE;
-
-    Timer(LogName name, long accessNanos) {
-      this.name = name;
-      this.accessNanos = accessNanos;
-    }
-  }
-
   private final EventLoop loop;
   private final ClusterClock clock;
-  private final ShardStorage storage;
-  private final MemoryAccount memory;
-
   private final AccessTimes accessTimes;
+  private final ShardStorage storage;
+  private final ExpiryTimers serverTimers;
+  private final ExpiryScan scan;
 
   /** No log without a timer was accessed after this time. */
   private long sharedAccessNanos;
@@ -81,74 +65,72 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
   /** Has exactly the elements of {@link #timers}. */
   private final Map<LogName, Timer> timersByName = new HashMap<>();
 
-  private final NavigableSet<Timer> timers =
-      new TreeSet<>(
-          Comparator.<Timer>comparingLong(timer -> timer.dueNanos)
-              .thenComparing(timer -> timer.name));
-  private List<LogName> scannedNames = List.of();
-  private @Nullable LogName scanCursor;
-  private long nextScanNanos;
-  private boolean scanFinished;
-  private boolean timerOmitted;
+  private final NavigableSet<Timer> timers = new TreeSet<>(ExpiryTimers.DUE_ORDER);
+
+  /** The lowest offset of the deletion clock from the monotonic one that a timer has assumed. */
+  private long clockOffsetMillis = Long.MAX_VALUE;
+
+  // The deletes and retention checks that the scan has made due since the last tick.
+  private int scannedDeleteCount;
+  private int scannedCheckCount;
 
   LogExpiry(
       EventLoop loop,
       ClusterClock clock,
       AccessTimes accessTimes,
       ShardStorage storage,
-      MemoryAccount memory) {
-    this.accessTimes = accessTimes;
-    this.memory = memory;
+      ExpiryTimers serverTimers) {
     this.loop = loop;
     this.clock = clock;
+    this.accessTimes = accessTimes;
     this.storage = storage;
+    this.serverTimers = serverTimers;
     this.sharedAccessNanos = accessTimes.getNanos();
-    // A start or a failover creates many primaries at once, whose scans would otherwise coincide.
-    this.nextScanNanos =
-        loop.getNanoTime() + loop.getRandom().nextLong(SCAN_DELAY_NANOS, 2 * SCAN_DELAY_NANOS);
+    this.scan = new ExpiryScan(loop, storage, serverTimers.scans, this::visitScannedLog);
+    scan.requestPass(
+        loop.getNanoTime() + loop.getRandom().nextLong(SCAN_DELAY_NANOS, 2 * SCAN_DELAY_NANOS));
   }
 
   boolean isExpired(LogName name, LogState state) {
-    return canExpire(state) && getRemainingNanos(name, state) <= 0;
+    return canExpire(state) && getRemainingNanos(getAccessNanos(name, state), state) <= 0;
   }
 
   /** Restarts the TTL of a log, if it has one. */
   void recordAccess(LogName name, LogState state) {
     if (needsTimer(state)) {
-      Timer timer = findOrAddTimer(name, state, /* forced= */ false);
-      if (timer == null) {
-        sharedAccessNanos = accessTimes.getNanos();
-      } else {
-        timer.accessNanos = accessTimes.getNanos();
-        scheduleAfterRequest(timer, state);
-      }
+      Timer timer = getTimer(name, state);
+      timer.accessNanos = accessTimes.getNanos();
+      scheduleAfterRequest(timer, state);
     }
   }
 
   /** Starts the timer of a log that needs one, and does not restart its TTL. */
   void watchLog(LogName name, LogState state) {
-    // The timer of an expired log ends at the next tick.
-    Timer timer =
-        needsTimer(state)
-            ? findOrAddTimer(name, state, /* forced= */ isExpired(name, state))
-            : null;
-    if (timer != null) {
-      scheduleAfterRequest(timer, state);
+    if (needsTimer(state)) {
+      scheduleAfterRequest(getTimer(name, state), state);
     }
   }
 
   /** Repeats a check of the log's retention shortly. */
   void postponeRetention(LogName name) {
-    Timer timer = timersByName.get(name);
-    if (timer != null) {
-      scheduleRetention(timer, LogRetention.MIN_DELAY_NANOS);
-    }
+    LogState state = storage.getLogState(name);
+    Timer timer = getTimer(name, state);
+    scheduleRetention(timer, LogRetention.MIN_DELAY_NANOS);
+    scheduleTimer(timer, state);
   }
 
   void releaseTimers() {
-    timers.forEach(timer -> memory.addBytes(-getTimerBytes(timer.name)));
+    scan.cancel();
+    timers.forEach(serverTimers::removeTimer);
     timers.clear();
     timersByName.clear();
+  }
+
+  /** Leaves the log of a timer that has lost its memory to a scan. */
+  void handleEviction(Timer timer) {
+    removeTimer(timer);
+    sharedAccessNanos = Math.max(sharedAccessNanos, timer.accessNanos);
+    scan.requestPass(timer.dueNanos);
   }
 
   /**
@@ -159,9 +141,10 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
     for (int count = 0;
         count < MAX_TIMERS_PER_TICK && !timers.isEmpty() && timers.first().dueNanos <= nowNanos;
         count++) {
-      Timer timer = timers.removeFirst();
-      timer.dueNanos = Long.MAX_VALUE;
+      Timer timer = timers.first();
       LogState state = expirer.apply(timer.name);
+      removeTimer(timer);
+      timer.dueNanos = Long.MAX_VALUE;
       if (needsTimer(state)) {
         boolean retentionDue = timer.retentionDueNanos <= nowNanos;
         if (retentionDue) {
@@ -171,95 +154,106 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
         if (retentionDue) {
           trimmer.accept(timer.name);
         }
-      } else {
-        timersByName.remove(timer.name);
-        memory.addBytes(-getTimerBytes(timer.name));
       }
     }
-    continueScan(nowNanos);
+    scannedDeleteCount = 0;
+    scannedCheckCount = 0;
+    checkClockStep(nowNanos);
+    scan.startIfDue(nowNanos);
   }
 
-  private void continueScan(long nowNanos) {
-    for (LogName name : scannedNames) {
-      watchLog(name, storage.getLogState(name));
+  /** After a step of the deletion clock, the timers of expiry times would be late. */
+  private void checkClockStep(long nowNanos) {
+    if (clockOffsetMillis < getClockOffsetMillis() - MAX_CLOCK_STEP_MILLIS) {
+      clockOffsetMillis = Long.MAX_VALUE;
+      scan.requestPass(nowNanos);
     }
-    scannedNames = List.of();
-    if (scanFinished && timerOmitted) {
-      scanFinished = false;
-      timerOmitted = false;
-      scanCursor = null;
-      nextScanNanos = nowNanos + SCAN_DELAY_NANOS;
+  }
+
+  private long getClockOffsetMillis() {
+    return clock.getDeletionMillis() - TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime());
+  }
+
+  /** Returns false if the next tick already has as much work as it can do. */
+  private boolean visitScannedLog(LogName name) {
+    if (scannedDeleteCount >= MAX_TIMERS_PER_TICK
+        || scannedCheckCount >= LogRetention.MAX_RUNNING_CHECKS) {
+      return false;
     }
-    if (nowNanos >= nextScanNanos) {
-      nextScanNanos = Long.MAX_VALUE;
-      // A scan reads the runs, which is wasted if no log needs a timer.
-      scanFinished = !storage.hasExpiringLogs();
-      if (!scanFinished) {
-        storage.listLogs("", scanCursor, SCAN_PAGE_NAMES, this);
+    LogState state = storage.getLogState(name);
+    if (!needsTimer(state)) {
+      return true;
+    }
+    Timer timer = getTimer(name, state);
+    long intervalNanos = LogRetention.getIntervalNanos(state);
+    if (!timersByName.containsKey(name)) {
+      boolean hasAgeLimit = intervalNanos != LogRetention.NO_CHECK;
+      if (LogRetention.exceedsEntryLimit(state)
+          || (hasAgeLimit && !serverTimers.hasCapacity(name))) {
+        // A later check might be evicted again.
+        scheduleRetention(timer, 0);
+        scannedCheckCount++;
+      } else if (hasAgeLimit) {
+        scheduleRetention(
+            timer, loop.getRandom().nextLong(Math.min(intervalNanos, MAX_FIRST_CHECK_NANOS)));
       }
     }
+    scannedDeleteCount += isExpired(name, state) ? 1 : 0;
+    scheduleTimer(timer, state);
+    return true;
   }
 
-  @Override
-  public void onResult(List<LogName> names) {
-    scannedNames = names;
-    scanFinished = names.size() < SCAN_PAGE_NAMES;
-    if (!scanFinished) {
-      scanCursor = names.getLast();
-      nextScanNanos = loop.getNanoTime() + SCAN_INTERVAL_NANOS;
-    }
-  }
-
-  @Override
-  public void onUnavailable(String reason) {
-    nextScanNanos = loop.getNanoTime() + SCAN_DELAY_NANOS;
-  }
-
-  /** Returns null if a new timer does not fit in memory and is not {@code forced}. */
-  private @Nullable Timer findOrAddTimer(LogName name, LogState state, boolean forced) {
+  /** Returns the log's timer, or a new one that {@link #scheduleTimer} adds if it has work. */
+  private Timer getTimer(LogName name, LogState state) {
     Timer timer = timersByName.get(name);
-    if (timer == null && (forced || memory.hasCapacity(getTimerBytes(name)))) {
-      timer = new Timer(name, getAccessNanos(name, state));
-      timersByName.put(name, timer);
-      memory.addBytes(getTimerBytes(name));
-      if (LogRetention.getIntervalNanos(state) != LogRetention.NO_CHECK) {
-        scheduleRetention(timer, LogRetention.MIN_DELAY_NANOS);
-      }
-    }
-    timerOmitted |= timer == null;
-    return timer;
-  }
-
-  private static int getTimerBytes(LogName name) {
-    return TIMER_BYTES + name.getBytes().length;
+    return timer == null ? new Timer(this, name, getAccessNanos(name, state)) : timer;
   }
 
   private void scheduleAfterRequest(Timer timer, LogState state) {
-    if (LogRetention.exceedsEntryLimit(state)) {
+    boolean mayHaveAgedEntries =
+        timer.dueNanos == Long.MAX_VALUE
+            && LogRetention.getIntervalNanos(state) != LogRetention.NO_CHECK
+            && storage.getLogState(timer.name).exists();
+    if (mayHaveAgedEntries || LogRetention.exceedsEntryLimit(state)) {
       scheduleRetention(timer, LogRetention.MIN_DELAY_NANOS);
     }
     scheduleTimer(timer, state);
   }
 
-  private void scheduleTimer(Timer timer, LogState state) {
-    long delayNanos = Math.clamp(getRemainingNanos(timer.name, state), 1, MAX_TIMER_DELAY_NANOS);
-    advanceTimer(timer, loop.getNanoTime() + delayNanos);
-    scheduleRetention(timer, LogRetention.getIntervalNanos(state));
-  }
-
+  /** Takes effect at the next {@link #scheduleTimer}. */
   private void scheduleRetention(Timer timer, long delayNanos) {
     if (delayNanos != LogRetention.NO_CHECK) {
-      timer.retentionDueNanos = Math.min(timer.retentionDueNanos, loop.getNanoTime() + delayNanos);
+      timer.retentionDueNanos = Math.min(timer.retentionDueNanos, getDueNanos(delayNanos));
     }
-    advanceTimer(timer, timer.retentionDueNanos);
   }
 
   /** Only moves a timer to an earlier time. One that fires too early is scheduled again. */
-  private void advanceTimer(Timer timer, long dueNanos) {
+  private void scheduleTimer(Timer timer, LogState state) {
+    scheduleRetention(timer, LogRetention.getIntervalNanos(state));
+    long dueNanos = timer.retentionDueNanos;
+    if (canExpire(state)) {
+      dueNanos = Math.min(dueNanos, getDueNanos(getRemainingNanos(timer.accessNanos, state)));
+    }
+    if (getNumber(state, EXPIRES_AT_MILLIS) >= 0) {
+      clockOffsetMillis = Math.min(clockOffsetMillis, getClockOffsetMillis());
+    }
     if (dueNanos < timer.dueNanos) {
-      timers.remove(timer);
+      removeTimer(timer);
       timer.dueNanos = dueNanos;
+      timersByName.put(timer.name, timer);
       timers.add(timer);
+      serverTimers.addTimer(timer);
+    }
+  }
+
+  private long getDueNanos(long delayNanos) {
+    return loop.getNanoTime() + Math.clamp(delayNanos, 1, MAX_TIMER_DELAY_NANOS);
+  }
+
+  private void removeTimer(Timer timer) {
+    if (timersByName.remove(timer.name, timer)) {
+      timers.remove(timer);
+      serverTimers.removeTimer(timer);
     }
   }
 
@@ -270,11 +264,11 @@ final class LogExpiry implements ShardStorage.Callback<List<LogName>> {
         : timer.accessNanos;
   }
 
-  private long getRemainingNanos(LogName name, LogState state) {
+  private long getRemainingNanos(long accessNanos, LogState state) {
     long remainingNanos = Long.MAX_VALUE;
     long ttlSeconds = getNumber(state, TTL_SECONDS);
     if (ttlSeconds >= 0) {
-      long idleNanos = accessTimes.getNanos() - getAccessNanos(name, state);
+      long idleNanos = accessTimes.getNanos() - accessNanos;
       remainingNanos = TimeUnit.SECONDS.toNanos(ttlSeconds) - idleNanos;
     }
     return Math.min(remainingNanos, getNanosUntilExpiryTime(state, clock));

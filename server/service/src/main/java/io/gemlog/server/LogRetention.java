@@ -13,6 +13,8 @@ import io.gemlog.replication.Primary;
 import io.gemlog.replication.control.ClusterClock;
 import io.gemlog.storage.ShardStorage;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -30,7 +32,9 @@ final class LogRetention {
   private static final int INTERVAL_DIVISOR = 32;
 
   /** Bounds the checks that wait for the disk. */
-  private static final int MAX_RUNNING_CHECKS = 16;
+  static final int MAX_RUNNING_CHECKS = 16;
+
+  private static final int MAX_WAITING_CHECKS = 256;
 
   private final Primary primary;
   private final ClusterClock clock;
@@ -40,6 +44,10 @@ final class LogRetention {
   private final Consumer<LogName> onPostponed;
 
   private final Set<LogName> checkedLogs = new HashSet<>();
+  private final SequencedSet<LogName> waitingLogs = new LinkedHashSet<>();
+
+  /** Prevents recursion through checks that complete at once. */
+  private boolean starting;
 
   LogRetention(
       Primary primary, ClusterClock clock, PendingTail tail, Consumer<LogName> onPostponed) {
@@ -67,11 +75,27 @@ final class LogRetention {
   }
 
   void checkLog(LogName name) {
-    if (checkedLogs.size() < MAX_RUNNING_CHECKS && checkedLogs.add(name)) {
-      new Check(name).searchByTime();
+    if (waitingLogs.size() < MAX_WAITING_CHECKS && !checkedLogs.contains(name)) {
+      waitingLogs.add(name);
+      startChecks();
     } else {
       onPostponed.accept(name);
     }
+  }
+
+  private void startChecks() {
+    if (starting) {
+      return;
+    }
+    starting = true;
+    while (checkedLogs.size() < MAX_RUNNING_CHECKS
+        && !waitingLogs.isEmpty()
+        && primary.getState() == Primary.State.SERVING) {
+      LogName name = waitingLogs.removeFirst();
+      checkedLogs.add(name);
+      new Check(name).searchByTime();
+    }
+    starting = false;
   }
 
   /** It decides against the pending tail once it has read what it needs. */
@@ -125,6 +149,7 @@ final class LogRetention {
         tail.appendTrim(name, state, Math.min(first, findMaxFirstEntryNumber(state)));
       }
       checkedLogs.remove(name);
+      startChecks();
     }
 
     @Override
@@ -133,6 +158,7 @@ final class LogRetention {
       if (primary.getState() == Primary.State.SERVING) {
         onPostponed.accept(name);
       }
+      startChecks();
     }
   }
 

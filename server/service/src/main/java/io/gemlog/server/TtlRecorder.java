@@ -41,6 +41,14 @@ final class TtlRecorder implements LogExpiry.AccessTimes {
   /** The interval of samples is this part of the shortest TTL. A new primary loses one interval. */
   private static final int INTERVAL_DIVISOR = 400;
 
+  /**
+   * A young primary samples more often, so that frequent changes lose at most this part of the
+   * time, down to a tenth of that interval each.
+   */
+  private static final int TENURE_DIVISOR = 50;
+
+  private static final int MAX_INTERVAL_REDUCTION = 10;
+
   private static final long MIN_INTERVAL_MILLIS = 50;
   private static final long MAX_INTERVAL_MILLIS = 10_000;
 
@@ -49,6 +57,7 @@ final class TtlRecorder implements LogExpiry.AccessTimes {
   private final ShardStorage storage;
   private final PendingLogs pendingLogs;
   private final TtlClock clock;
+  private final long takeoverMillis;
   private long lastSampleMillis;
 
   /** The storage must have no uncommitted sample. */
@@ -58,6 +67,7 @@ final class TtlRecorder implements LogExpiry.AccessTimes {
     this.storage = primary.getStorage();
     this.pendingLogs = pendingLogs;
     this.lastSampleMillis = storage.getSessions().getTtlTimeline().getLastMillis();
+    this.takeoverMillis = lastSampleMillis;
     this.clock = new TtlClock(loop, MILLISECONDS.toNanos(lastSampleMillis));
   }
 
@@ -152,12 +162,17 @@ final class TtlRecorder implements LogExpiry.AccessTimes {
     if (ttlSeconds < 0) {
       return;
     }
+    long nowMillis = getMillis();
+    long regularMillis = SECONDS.toMillis(ttlSeconds) / INTERVAL_DIVISOR;
+    long tenureMillis = nowMillis - takeoverMillis;
     long intervalMillis =
         Math.clamp(
-            SECONDS.toMillis(ttlSeconds) / INTERVAL_DIVISOR,
+            Math.clamp(
+                tenureMillis / TENURE_DIVISOR,
+                regularMillis / MAX_INTERVAL_REDUCTION,
+                regularMillis),
             MIN_INTERVAL_MILLIS,
             MAX_INTERVAL_MILLIS);
-    long nowMillis = getMillis();
     if (nowMillis - lastSampleMillis >= intervalMillis && primary.findAppendDelay() == null) {
       lastSampleMillis = nowMillis;
       primary.appendRecord(null, new Change.TtlTime(nowMillis));

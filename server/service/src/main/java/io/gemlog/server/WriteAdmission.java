@@ -46,7 +46,7 @@ final class WriteAdmission {
   /** The properties of the logs that have uncommitted changes. */
   final MemoryAccount pendingProperties;
 
-  final MemoryAccount expiryTimers;
+  final ExpiryTimers expiryTimers;
   private final Storage storage;
   private final ServerMetrics metrics;
   private final IntSupplier shardCount;
@@ -72,8 +72,7 @@ final class WriteAdmission {
     this.windowBytes =
         Math.clamp(settings.get(ReplicationSettings.WRITE_WINDOW), 1, Integer.MAX_VALUE);
     this.pending = new MemoryAccount(settings, ReplicationSettings.MAX_PENDING_BYTES);
-    this.expiryTimers =
-        new MemoryAccount("expiry timers", MemoryShare.EXPIRY_TIMERS.getBytes(settings));
+    this.expiryTimers = new ExpiryTimers(node.loop(), MemoryShare.EXPIRY_TIMERS.getBytes(settings));
     this.pendingProperties =
         new MemoryAccount("properties of pending writes", pending.getLimitBytes());
   }

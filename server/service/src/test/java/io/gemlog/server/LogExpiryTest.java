@@ -11,7 +11,6 @@ import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.replication.control.ClusterClock;
 import io.gemlog.runtime.EventLoop;
-import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
@@ -22,62 +21,68 @@ import io.gemlog.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LogExpiryTest {
   private static final int SHARD_COUNT = 20;
+  private static final int MEMORY_FOR_ONE_TIMER = 300;
   private static final Duration TICK = Duration.ofSeconds(1);
 
   private static final LogProperties TTL_PROPERTIES =
       LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "1"));
 
   private final Simulation simulation = new Simulation(1);
-  private final Map<Integer, Long> expirySecondsByShard = new HashMap<>();
+  private final Set<Integer> expiredShards = new HashSet<>();
 
-  private final MemoryAccount memory = new MemoryAccount("timers", 1 << 20);
+  private final List<ExpiryTimers> serverTimers = new ArrayList<>();
   private final List<LogExpiry> expiries = new ArrayList<>();
 
   @Test
-  void primariesThatStartTogetherFindInheritedLogsAtDifferentTimes() {
-    startServer();
+  void primariesFindInheritedLogsAtOnce() {
+    startServer(1 << 20);
 
-    simulation.runFor(Duration.ofMinutes(11));
+    simulation.runFor(Duration.ofSeconds(4));
 
-    assertThat(expirySecondsByShard).hasSize(SHARD_COUNT);
-    assertThat(expirySecondsByShard.values())
-        .allSatisfy(seconds -> assertThat(seconds).isGreaterThanOrEqualTo(300));
-    assertThat(new HashSet<>(expirySecondsByShard.values())).hasSizeGreaterThan(SHARD_COUNT / 2);
+    assertThat(expiredShards).hasSize(SHARD_COUNT);
   }
 
   @Test
-  void logWithoutMemoryForATimerExpiresLateButNeverEarly() {
-    memory.addBytes(memory.getLimitBytes());
-    startServer();
-    LogName name = LogName.of("doc/1");
+  void logWithoutMemoryForATimerExpiresButNeverEarly() {
+    startServer(MEMORY_FOR_ONE_TIMER);
     LogState state = new LogState(true, 1, 1, TTL_PROPERTIES);
-    simulation.runFor(Duration.ofSeconds(5));
+    simulation.runFor(Duration.ofMillis(900));
 
-    expiries.getFirst().recordAccess(name, state);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      expiries.get(shard).recordAccess(createName(shard), state);
+    }
+    simulation.runFor(Duration.ofMillis(900));
 
-    assertThat(memory.getUsedBytes()).isEqualTo(memory.getLimitBytes());
-    assertThat(expiries.getFirst().isExpired(name, state)).isFalse();
-    simulation.runFor(Duration.ofMinutes(11));
-    assertThat(expirySecondsByShard).hasSize(SHARD_COUNT);
+    assertThat(serverTimers.getFirst().getUsedBytes()).isLessThanOrEqualTo(MEMORY_FOR_ONE_TIMER);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      assertThat(expiries.get(shard).isExpired(createName(shard), state)).isFalse();
+    }
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(expiredShards).hasSize(SHARD_COUNT);
   }
 
-  private void startServer() {
+  private static LogName createName(int shard) {
+    return LogName.of("doc/" + shard);
+  }
+
+  private void startServer(long timerBytes) {
     simulation
         .addMachine("server-1")
         .startNode(
-            context -> startPrimaries(context)::close,
+            context -> startPrimaries(context, timerBytes)::close,
             Settings.DEFAULTS.with(NodeSettings.CLUSTER_ID, "test").with(NodeSettings.ID, 1));
   }
 
-  private Storage startPrimaries(NodeContext context) throws IOException {
+  private Storage startPrimaries(NodeContext context, long timerBytes) throws IOException {
+    serverTimers.add(new ExpiryTimers(context.loop(), timerBytes));
     Storage storage = DiskStorage.open(context);
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       startPrimary(context.loop(), shard, storage.openShard(shard));
@@ -88,7 +93,7 @@ class LogExpiryTest {
   private void startPrimary(EventLoop loop, int shard, ShardStorage storage) {
 
     EntryBatch batch = EntryBatch.of(List.of(new byte[1]));
-    LogChange append = new LogChange.Append(LogName.of("doc/1"), 1, 0, batch, TTL_PROPERTIES);
+    LogChange append = new LogChange.Append(createName(shard), 1, 0, batch, TTL_PROPERTIES);
     storage.appendRecord(new ShardRecord(1, 1, null, append));
     storage.commitNextRecord();
     var accessTimes =
@@ -103,7 +108,8 @@ class LogExpiryTest {
             return getNanos();
           }
         };
-    LogExpiry expiry = new LogExpiry(loop, new ClusterClock(loop), accessTimes, storage, memory);
+    LogExpiry expiry =
+        new LogExpiry(loop, new ClusterClock(loop), accessTimes, storage, serverTimers.getFirst());
     expiries.add(expiry);
     loop.scheduleRepeatedly(
         TICK.toNanos(),
@@ -111,8 +117,12 @@ class LogExpiryTest {
             expiry.runTimers(
                 loop.getNanoTime(),
                 name -> {
-                  expirySecondsByShard.putIfAbsent(shard, loop.getNanoTime() / TICK.toNanos());
-                  return storage.getLogState(name);
+                  LogState state = storage.getLogState(name);
+                  if (!expiry.isExpired(name, state)) {
+                    return state;
+                  }
+                  expiredShards.add(shard);
+                  return LogState.NEVER_WRITTEN;
                 },
                 _ -> {}));
   }

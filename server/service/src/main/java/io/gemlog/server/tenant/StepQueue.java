@@ -9,9 +9,9 @@ import java.util.concurrent.TimeUnit;
  * Runs the background steps of all of a server's shards round robin, one at a time and with pauses,
  * so that they delay no save. Owned by the loop.
  */
-final class StepQueue {
+public final class StepQueue {
   /** What follows a step. */
-  enum Outcome {
+  public enum Outcome {
     /** The task has more work, for which a client may be waiting. */
     CONTINUE,
     /** The step only refined an estimate, so a longer pause follows. */
@@ -24,11 +24,11 @@ final class StepQueue {
   }
 
   /** Receives the outcome of a step, exactly once. */
-  interface Completion {
+  public interface Completion {
     void finishStep(Outcome outcome);
   }
 
-  interface Task {
+  public interface Task {
     void runStep(Completion completion);
   }
 
@@ -47,12 +47,12 @@ final class StepQueue {
   private boolean running;
 
   /** A step that has done work is followed by a pause of its duration, or {@code minPauseNanos}. */
-  StepQueue(EventLoop loop, long minPauseNanos) {
+  public StepQueue(EventLoop loop, long minPauseNanos) {
     this.loop = loop;
     this.minPauseNanos = minPauseNanos;
   }
 
-  void requestStep(Task task) {
+  public void requestStep(Task task) {
     dueTasks.add(task);
     if (!running) {
       running = true;

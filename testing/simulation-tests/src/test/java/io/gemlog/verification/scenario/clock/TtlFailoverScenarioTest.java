@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
+import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,25 @@ final class TtlFailoverScenarioTest extends ShardScenario {
       restartPrimary();
     }
     assertExpiryWithinATenth();
+  }
+
+  @Test
+  void frequentFailoversLoseLittleOfALongTtl() {
+    updateProperty(TTL_SECONDS, "1000");
+    var samples =
+        messages
+            .select(Replicate.class)
+            .where(message -> message.record().change() instanceof Change.TtlTime);
+
+    for (int count = 0; count < 5; count++) {
+      restartPrimary();
+      runFor(ofSeconds(2));
+    }
+
+    assertThat(samples.getSent())
+        .extracting(message -> ((Change.TtlTime) message.record().change()).elapsedMillis())
+        .last(InstanceOfAssertFactories.LONG)
+        .isGreaterThan(9_000L);
   }
 
   @Test
