@@ -26,14 +26,10 @@ export class TokenCache {
     return (this.token ??= this.fetchToken());
   }
 
-  /** Resolves to the subject of every token of this client, or to "" if it has none. A malformed token delays that. */
+  /** Resolves to the subject of every token of this client, or to "" without a callback. An empty or malformed token delays that. */
   getSubject(): Promise<string> {
-    void this.getToken().then((token) => {
-      if (!token && !this.lifetime.signal.aborted) {
-        this.resolveSubject?.("");
-      }
-    });
-    return this.firstSubject;
+    void this.getToken();
+    return this.callback ? this.firstSubject : Promise.resolve("");
   }
 
   /** Discards a result of {@link getToken}, unless it is replaced already. */

@@ -18,7 +18,6 @@ export function joinFirstPages(onPage: (page: Page) => void) {
     page.entries.forEach((entry) => entries.push(entry));
     if (
       page.upToDate ||
-      entries[0]?.number === page.createdAfter + 1 ||
       page.entries.some((entry) => isBaseSnapshot(entry, entries))
     ) {
       heldEntries = undefined;

@@ -3,6 +3,9 @@ import { rtop } from "lib0/indexeddb";
 const DATABASE_NAME = "gemlog";
 const STORE_NAME = "yjs-changes";
 
+/** The subject of a change that was made without a token. */
+export const NO_SUBJECT = "";
+
 /** Each writer has its own id, so that tabs never overwrite each other's records. */
 export type ChangeKey = [
   log: string,
@@ -15,15 +18,20 @@ export type ChangeKey = [
 export interface LogIdentity {
   bootstrapId?: string;
   createdAfter?: number;
+  /** Whether a change without a subject comes from a page that needed no token. */
+  isPublic?: boolean;
 }
 
 export interface ChangeRecord extends LogIdentity {
   key: ChangeKey;
   update: Uint8Array;
   storedMillis: number;
+  /** Whether a later page has found another cluster, so that only a server can tell if it applies. */
+  isForeign?: boolean;
 }
 
 let sharedDatabase: Promise<ChangeDatabase> | undefined;
+const closeListeners = new Set<() => void>();
 
 /** The unsaved Yjs updates of this origin, in IndexedDB. */
 export class ChangeDatabase {
@@ -37,6 +45,12 @@ export class ChangeDatabase {
     }));
   }
 
+  /** `listener` runs when the records may have been deleted. The result removes it. */
+  static addCloseListener(listener: () => void): () => void {
+    closeListeners.add(listener);
+    return () => void closeListeners.delete(listener);
+  }
+
   private static async connect(): Promise<ChangeDatabase> {
     const request = indexedDB.open(DATABASE_NAME, 1);
     request.onupgradeneeded = () =>
@@ -45,30 +59,72 @@ export class ChangeDatabase {
     database.onversionchange = database.onclose = () => {
       sharedDatabase = undefined;
       database.close();
+      closeListeners.forEach((listener) => listener());
     };
     return new ChangeDatabase(database);
   }
 
-  async readRecords(log: string, subject: string): Promise<ChangeRecord[]> {
+  async readRecords(log: string): Promise<ChangeRecord[]> {
     const store = this.database.transaction(STORE_NAME).objectStore(STORE_NAME);
-    return (await rtop(
-      store.getAll(selectPrefix([log, subject])),
-    )) as ChangeRecord[];
+    return (await rtop(store.getAll(selectPrefix([log])))) as ChangeRecord[];
   }
 
-  /** Applies all changes atomically. The commit needs no further task, so it outlasts a reload. */
+  /**
+   * Applies all changes atomically, and returns whether the database had `requiredKey`. The commit
+   * needs no further task, so it outlasts a reload.
+   */
   async writeRecords(
     added: ChangeRecord[],
-    removed: (ChangeKey | IDBKeyRange)[],
+    removed: ChangeKey[],
+    requiredKey?: ChangeKey,
+  ): Promise<boolean> {
+    let count: IDBRequest<number> | undefined;
+    await this.runTransaction((store) => {
+      count = requiredKey && store.count(requiredKey);
+      added.forEach((record) => store.put(record));
+      removed.forEach((key) => store.delete(key));
+      store.transaction.commit();
+    });
+    return count?.result !== 0;
+  }
+
+  /** Removes those of `log`, or of every log. */
+  removeRecords(log?: string): Promise<void> {
+    return this.runTransaction((store) => {
+      store.delete(selectPrefix(log === undefined ? [] : [log]));
+      store.transaction.commit();
+    });
+  }
+
+  /** Marks those of `records` that still exist, and that belong to another cluster than `bootstrapId`. */
+  async markForeignRecords(
+    records: ChangeRecord[],
+    bootstrapId: string,
+  ): Promise<void> {
+    const foreign = records.filter(
+      (record) =>
+        (record.bootstrapId ?? bootstrapId) !== bootstrapId &&
+        !record.isForeign,
+    );
+    if (foreign.length > 0) {
+      await this.runTransaction((store) => {
+        for (const record of foreign) {
+          const count = store.count(record.key);
+          count.onsuccess = () =>
+            count.result && store.put({ ...record, isForeign: true });
+        }
+      });
+    }
+  }
+
+  private async runTransaction(
+    action: (store: IDBObjectStore) => void,
   ): Promise<void> {
     // Strict commits queue behind the disk, and a reload aborts the queue: see journal/library-assumptions.md.
     const transaction = this.database.transaction(STORE_NAME, "readwrite", {
       durability: "relaxed",
     });
-    const store = transaction.objectStore(STORE_NAME);
-    added.forEach((record) => store.put(record));
-    removed.forEach((key) => store.delete(key));
-    transaction.commit();
+    action(transaction.objectStore(STORE_NAME));
     await new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
       transaction.onabort = () =>
@@ -80,13 +136,4 @@ export class ChangeDatabase {
 /** An array sorts after every string and number. */
 function selectPrefix(prefix: string[]): IDBKeyRange {
   return IDBKeyRange.bound(prefix, [...prefix, []]);
-}
-
-/** Removes the unsaved changes that this browser keeps for `log`, or for every log, whatever their subject. */
-export async function discardStoredChanges(log?: string): Promise<void> {
-  const database = await ChangeDatabase.open();
-  await database.writeRecords(
-    [],
-    [selectPrefix(log === undefined ? [] : [log])],
-  );
 }

@@ -13,31 +13,51 @@ export interface StoredChange {
   key?: ChangeKey;
 }
 
+export interface WriterContext {
+  log: string;
+  getIdentity: () => LogIdentity & { subject: string };
+  /** Returns the change that the later ones depend on. */
+  getOldestChange: () => StoredChange | undefined;
+  /** Reports that the oldest change has left the database. */
+  onLoss: () => void;
+  onError: (cause: unknown) => void;
+}
+
+/** Counts the calls of `discardStoredChanges`. */
+let discardCount = 0;
+/** The count after the latest call for each log, and for all logs under undefined. */
+const discardCountsByLog = new Map<string | undefined, number>();
+
+/** Removes the unsaved changes that this browser keeps for `log`, or for every log, whatever their subject. */
+export async function discardStoredChanges(log?: string): Promise<void> {
+  discardCountsByLog.set(log, ++discardCount);
+  await (await ChangeDatabase.open()).removeRecords(log);
+}
+
 /** Writes the additions and removals of each task in one transaction. Owned by one provider. */
 export class ChangeWriter {
   readonly writerId = uuidv4();
-  private subject?: string;
   private readonly added = new Set<StoredChange>();
   private removedKeys: ChangeKey[] = [];
   private sequence = 0;
+  private discardCountAtLastAddition = discardCount;
   private scheduled = false;
   /** Whether the last transaction with additions failed. Its changes are part of the next. */
   private failing = false;
 
-  constructor(
-    private readonly log: string,
-    private readonly getIdentity: () => LogIdentity,
-    private readonly onError: (cause: unknown) => void,
-  ) {}
+  constructor(private readonly context: WriterContext) {}
 
-  /** Nothing is written before this, because nobody else may ever send it. */
-  setSubject(subject: string): void {
-    this.subject = subject;
-    this.scheduleWrite();
+  /** Whether `discardStoredChanges` has covered every change so far, including those not yet written. */
+  isDiscarded(): boolean {
+    return [this.context.log, undefined].some(
+      (log) =>
+        (discardCountsByLog.get(log) ?? 0) > this.discardCountAtLastAddition,
+    );
   }
 
   /** Also rewrites a change, with the current identity. */
   addChange(change: StoredChange): void {
+    this.discardCountAtLastAddition = discardCount;
     this.added.add(change);
     this.scheduleWrite();
   }
@@ -52,42 +72,57 @@ export class ChangeWriter {
   }
 
   private scheduleWrite(): void {
-    if (!this.scheduled && this.subject !== undefined) {
+    if (!this.scheduled) {
       this.scheduled = true;
-      void this.writeChanges(this.subject);
+      void this.writeChanges();
     }
   }
 
-  private async writeChanges(subject: string): Promise<void> {
+  private async writeChanges(): Promise<void> {
     let changes: StoredChange[] = [];
     try {
       const database = await ChangeDatabase.open().finally(
         () => (this.scheduled = false),
       );
-      changes = [...this.added];
+      changes = this.isDiscarded() ? [] : [...this.added];
+      const oldest =
+        changes.length > 0 ? this.context.getOldestChange() : undefined;
+      const requiredKey =
+        oldest && !this.added.has(oldest) ? oldest.key : undefined;
       this.added.clear();
+      const records = changes.map((change) => this.createRecord(change));
       const removedKeys = this.removedKeys.splice(0);
-      if (changes.length + removedKeys.length > 0) {
-        await database.writeRecords(
-          changes.map((change) => this.createRecord(change, subject)),
+      if (records.length + removedKeys.length > 0) {
+        const isPresent = await database.writeRecords(
+          records,
           removedKeys,
+          requiredKey,
         );
         this.failing &&= changes.length === 0;
+        if (!isPresent && oldest?.key === requiredKey) {
+          this.context.onLoss();
+        }
       }
     } catch (cause) {
       // The removals are dropped: a record too many is harmless, unlike one too few.
       changes.forEach((change) => change.key && this.added.add(change));
       if (!this.failing) {
         this.failing = true;
-        this.onError(cause);
+        this.context.onError(cause);
       }
     }
   }
 
-  private createRecord(change: StoredChange, subject: string): ChangeRecord {
-    change.key ??= [this.log, subject, this.writerId, ++this.sequence];
+  /** Moves a change from before the first token to its subject. */
+  private createRecord(change: StoredChange): ChangeRecord {
+    const { subject, ...identity } = this.context.getIdentity();
+    if (change.key && change.key[1] !== subject) {
+      this.removedKeys.push(change.key);
+      change.key = undefined;
+    }
+    change.key ??= [this.context.log, subject, this.writerId, ++this.sequence];
     return {
-      ...this.getIdentity(),
+      ...identity,
       key: change.key,
       update: change.update,
       storedMillis: Date.now(),

@@ -10,11 +10,17 @@ export interface LogBinding {
   createdAfter?: number;
 }
 
+/** The cluster whose changes a document has restored from IndexedDB, until a server has confirmed it. */
+export interface RestoredSource {
+  bootstrapId?: string;
+}
+
 /** What the parts of one provider share. */
 export interface Context {
   client: GemlogClient;
   log: string;
   binding: LogBinding;
+  source: RestoredSource;
   doc: Y.Doc;
   /** The origin of the changes that come from the log. */
   origin: unknown;
@@ -23,8 +29,8 @@ export interface Context {
   /** Stops the part. */
   signal: AbortSignal;
   onStateChange: () => void;
-  /** Reports that the log was deleted. It must abort `signal`. */
-  onDelete: (error: Error) => void;
+  /** Reports that the document can never be saved to this log, such as after its delete. It must abort `signal`. */
+  onFinalError: (error: Error) => void;
   /** Reports a failure that does not prevent saving. */
   onError: (error: Error) => void;
 }

@@ -1,10 +1,10 @@
 import * as encoding from "lib0/encoding";
 import * as Y from "yjs";
+import { extractDeletions } from "./split-update.js";
 
 /** Encodes an `update` of `doc` again, without the content that `doc` has deleted since. */
 export function omitDeletedContent(update: Uint8Array, doc: Y.Doc): Uint8Array {
   const { from, to } = Y.parseUpdateMeta(update);
-  const deletions = Y.diffUpdate(update, Y.encodeStateVector(to));
   const insertions = [...from].flatMap(([client, startClock]) => {
     const endClock = Math.min(
       to.get(client) ?? 0,
@@ -14,7 +14,7 @@ export function omitDeletedContent(update: Uint8Array, doc: Y.Doc): Uint8Array {
       ? [encodeRange(doc, client, startClock, endClock)]
       : [];
   });
-  return Y.mergeUpdates([deletions, ...insertions]);
+  return Y.mergeUpdates([extractDeletions(update), ...insertions]);
 }
 
 /** Yjs itself encodes only ranges that extend to a client's latest clock. */

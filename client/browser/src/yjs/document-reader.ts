@@ -1,171 +1,127 @@
 import { hasCode, RejectedError, toError, TrimmedError } from "../errors.js";
-import type { Page, Snapshot, SnapshotInfo } from "../types.js";
+import type { Page, SnapshotInfo } from "../types.js";
 import { hasBaseSnapshot, joinFirstPages } from "./base-snapshot.js";
 import type { Context } from "./context.js";
-import { followLog } from "./follow-log.js";
-import { decodeState } from "./snapshot-format.js";
-import { StoredDocument } from "./stored-document.js";
-
-/** Where a read of the log starts. */
-export interface ReadStart {
-  stored: StoredDocument;
-  snapshot?: Omit<Snapshot, "data"> & { update: Uint8Array };
-}
+import { followLog, readLog } from "./follow-log.js";
+import {
+  RestartError,
+  selectLatestStart,
+  selectTrustedStart,
+  type ReadStart,
+} from "./read-start.js";
+import type { StoredDocument } from "./stored-document.js";
 
 /** Gets each page that `stored` has applied, with its valid updates. */
 type PageHandler = (page: Page, updates: Uint8Array[]) => void;
 
-/** Ends an attempt after which the reader knows a better start. */
-class RestartError extends Error {}
-
-/**
- * Reads a document from a snapshot and the entries after it. While the log has all of its entries,
- * it replaces a snapshot that is in any doubt. See journal/yjs-snapshots.md.
- */
+/** Reads a document from a snapshot and the entries after it. See journal/yjs-whole-documents.md. */
 export class DocumentReader {
-  /** That of a log which has proved to be trimmed. */
-  private firstEntryNumber?: number;
-  private prefersEntries = false;
-  /** Why a snapshot that may be the only copy of trimmed entries is unusable. */
-  private snapshotError?: Error;
-
-  /** With `confirmedOnly`, it trusts no snapshot that `manage` has not let replace the entries. */
+  /** With `trustedOnly`, or after any doubt, it does not start from the latest snapshot. */
   constructor(
     private readonly context: Context,
-    private readonly confirmedOnly = false,
+    private trustedOnly: boolean,
+    private readonly readPages: typeof readLog = (context, from, onPage) =>
+      followLog(context, context.log, from, onPage),
   ) {}
 
   /**
-   * Passes each page to the handler that `onStart` returns, until an error or an abort, and returns
-   * that reason. A restart calls `onStart` again.
+   * Passes each page to the handler that `onStart` returns, until `readPages` ends, and returns its
+   * error. A restart calls `onStart` again.
    */
-  async followDocument(
+  async readDocument(
     onStart: (start: ReadStart) => PageHandler,
-  ): Promise<Error> {
+  ): Promise<Error | undefined> {
     for (;;) {
-      const error = await this.followOnce(onStart).catch(toError);
+      const error = await this.readOnce(onStart).catch(toError);
       if (!(error instanceof RestartError) || this.context.signal.aborted) {
         return error;
       }
+      this.trustedOnly = true;
     }
   }
 
-  private async followOnce(
+  private async readOnce(
     onStart: (start: ReadStart) => PageHandler,
-  ): Promise<Error> {
+  ): Promise<Error | undefined> {
     const { context } = this;
-    const start = await this.selectStart();
+    const selectStart = this.trustedOnly
+      ? selectTrustedStart
+      : selectLatestStart;
+    const start = await selectStart(context);
     context.signal.throwIfAborted();
-    const { snapshot, stored } = start;
-    let isVerified =
-      !snapshot || snapshot.confirmed || stored.hasPendingUpdates();
+    if (!start) {
+      return new RestartError();
+    }
     let onPage: PageHandler | undefined;
+    let isLoaded = false;
     const handlePage = (page: Page) => {
-      if (!onPage && !snapshot) {
-        this.checkFirstPage(page);
+      if (!onPage) {
+        this.checkFirstPage(start, page);
       }
-      const updates = stored.applyPage(page, context.onError);
-      // An entry depends on content that the snapshot should have had.
+      const updates = start.stored.applyPage(page, context.onError);
       if (
         page.upToDate &&
-        !isVerified &&
-        stored.hasPendingUpdates() &&
-        !this.firstEntryNumber
+        !isLoaded &&
+        start.trust === "unchecked" &&
+        start.stored.hasNewGap()
       ) {
-        this.prefersEntries = true;
         throw new RestartError();
       }
-      isVerified ||= page.upToDate;
+      isLoaded ||= page.upToDate;
       onPage ??= onStart(start);
       onPage(page, updates);
     };
-    const error = await (snapshot
-      ? followLog(context, context.log, { cursor: snapshot.cursor }, handlePage)
-      : followLog(context, context.log, "start", joinFirstPages(handlePage)));
-    if (error instanceof TrimmedError) {
-      this.firstEntryNumber = error.firstEntryNumber;
-    }
+    const error = await this.readPages(
+      context,
+      start.from,
+      start.trust === "unknown" ? joinFirstPages(handlePage) : handlePage,
+    );
     // A document that has got no page yet is not bound to the deleted log.
-    return (error instanceof TrimmedError && (!onPage || this.confirmedOnly)) ||
+    return (error instanceof TrimmedError && !isLoaded) ||
       (hasCode(error, "deleted") && context.binding.createdAfter === undefined)
       ? new RestartError()
       : error;
   }
 
-  private checkFirstPage({
-    entries,
-    nextEntryNumber,
-    createdAfter,
-  }: Page): void {
-    const firstEntryNumber = entries[0]?.number ?? nextEntryNumber;
-    if (firstEntryNumber === createdAfter + 1) {
-      return;
-    }
-    if (firstEntryNumber !== this.firstEntryNumber) {
-      this.firstEntryNumber = firstEntryNumber;
-      throw new RestartError();
-    }
-    if (this.snapshotError && !hasBaseSnapshot(entries)) {
-      throw this.snapshotError;
-    }
-  }
-
-  private async selectStart(): Promise<ReadStart> {
-    const { client, log, doc, binding, signal } = this.context;
-    this.snapshotError = undefined;
-    for (const at of await this.listCandidates()) {
-      const snapshot = await client.getSnapshot(log, {
-        ...binding,
-        signal,
-        at,
-      });
-      if (!snapshot && at) {
-        throw new RestartError(); // Another has replaced it since the listing.
+  private checkFirstPage(
+    start: ReadStart,
+    { entries, nextEntryNumber }: Page,
+  ): void {
+    if (start.from === "start" && (entries[0]?.number ?? nextEntryNumber) > 1) {
+      // Only the listing of the snapshots tells whether content precedes another number.
+      if (!this.trustedOnly || entries.length > 0) {
+        throw new RestartError();
       }
-      const start = snapshot && (await this.loadSnapshot(snapshot));
-      if (start) {
-        return start;
-      }
+      start.trust = "unchecked"; // The log is absent, and a fork that creates it may inherit a snapshot.
+    } else if (start.trust === "unknown" && hasBaseSnapshot(entries)) {
+      start.trust = "base";
+    } else if (start.missingContentError) {
+      throw start.missingContentError;
     }
-    return { stored: new StoredDocument(doc) };
   }
+}
 
-  /** Returns the positions to try, in order. Undefined stands for the latest snapshot. */
-  private async listCandidates(): Promise<({ cursor: string } | undefined)[]> {
-    const { firstEntryNumber, confirmedOnly } = this;
-    if (!firstEntryNumber && !confirmedOnly) {
-      return this.prefersEntries ? [] : [undefined];
-    }
-    const usable = (await listUnnamedSnapshots(this.context)).filter(
-      ({ entryNumber, confirmed }) =>
-        firstEntryNumber ? entryNumber + 1 >= firstEntryNumber : confirmed,
-    );
-    // The lowest is the one that a trim has relied on.
-    return confirmedOnly ? usable.slice(0, 1) : usable.reverse();
+/** Reads the log up to its current end, from a trusted start. */
+export async function readTrustedContent(context: Context): Promise<ReadStart> {
+  let result: ReadStart | undefined;
+  const reader = new DocumentReader(context, /* trustedOnly= */ true, readLog);
+  const error = await reader.readDocument((start) => () => (result = start));
+  if (error) {
+    throw error;
   }
+  return result!;
+}
 
-  private async loadSnapshot({
-    data,
-    ...info
-  }: Snapshot): Promise<ReadStart | undefined> {
-    const { doc, log, onError } = this.context;
-    try {
-      const state = await decodeState(data);
-      if (!doc.gc && !state.hasDeletedContent && !this.firstEntryNumber) {
-        return undefined;
-      }
-      const stored = new StoredDocument(doc);
-      stored.applyState(state, info);
-      return { stored, snapshot: { ...info, update: state.update } };
-    } catch (cause) {
-      this.snapshotError = new RejectedError(
-        "invalid",
-        `the snapshot at entryNumber=${info.entryNumber} of log=${log} cannot be applied: ${toError(cause).message}`,
-      );
-      onError(this.snapshotError);
-      return undefined;
-    }
-  }
+/** Returns whether an entry depends on content that an unproved start should have had. */
+export function lacksContent({ stored, trust }: ReadStart): boolean {
+  return trust !== "proved" && stored.hasNewGap();
+}
+
+export function createGapError(log: string): Error {
+  return new RejectedError(
+    "incomplete",
+    `log=${log} has updates that stay hidden, because they depend on content that is in neither its entries nor its snapshot`,
+  );
 }
 
 /** Returns them by ascending position. */

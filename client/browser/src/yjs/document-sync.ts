@@ -1,25 +1,41 @@
 import * as Y from "yjs";
-import { hasCode, toError, TrimmedError } from "../errors.js";
+import { hasCode, RejectedError, toError, TrimmedError } from "../errors.js";
 import { addAbortListener, sleep } from "../timing.js";
 import type { Page } from "../types.js";
+import { confirmSnapshot } from "./compaction.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
-import { DocumentReader, type ReadStart } from "./document-reader.js";
-import { confirmSnapshot, SnapshotPublisher } from "./snapshot-publisher.js";
-import type { StoredDocument } from "./stored-document.js";
+import {
+  createGapError,
+  DocumentReader,
+  lacksContent,
+} from "./document-reader.js";
+import {
+  MissingContentError,
+  RestartError,
+  type ReadStart,
+} from "./read-start.js";
+import { encodeState } from "./snapshot-format.js";
+import { SnapshotPublisher } from "./snapshot-publisher.js";
+import { StartCheck } from "./start-check.js";
 import {
   applyState,
   applyUpdates,
   groupUpdates,
 } from "./update-application.js";
-import { UpdateQueue } from "./update-queue.js";
+import { UpdateQueue, type QueuedUpdate } from "./update-queue.js";
 import { UpdateSender } from "./update-sender.js";
+
+/** Each attempt at a log with missing content reads all of it, so the next waits this many times as long. */
+const MISSING_CONTENT_DELAY_FACTOR = 10;
+const MAX_RETRY_DELAY_MILLIS = 60_000;
 
 /** The state of one gapless read of the log, from a snapshot or from its first retained entry. */
 interface LogRead {
   context: Context;
   controller: AbortController;
-  stored: StoredDocument;
+  start: ReadStart;
   publisher: SnapshotPublisher;
+  check: StartCheck;
   /** Exists once the read has reached the end of the log. */
   sender?: UpdateSender;
 }
@@ -29,7 +45,12 @@ export class DocumentSync {
   private readonly queue = new UpdateQueue();
 
   private read?: LogRead;
+  /** The latest read that had reached the end of the log, while no later one has. */
+  private previousRead?: LogRead;
   private readError?: Error;
+  private gapError?: Error;
+  /** Whether a snapshot has proved to be wrong. */
+  private trustedOnly = false;
   /** Whether, before the latest updates, the document had deletions of content that it lacked. */
   private hadPendingDeletions = false;
 
@@ -42,7 +63,17 @@ export class DocumentSync {
   }
 
   getError(): Error | undefined {
-    return this.readError ?? this.read?.sender?.error;
+    return (
+      this.readError ??
+      this.read?.sender?.error ??
+      (this.read?.sender && lacksContent(this.read.start)
+        ? this.getGapError()
+        : undefined)
+    );
+  }
+
+  private getGapError(): Error {
+    return (this.gapError ??= createGapError(this.context.log));
   }
 
   /** An update from the log may also integrate changes from another provider that were waiting for it. */
@@ -50,36 +81,37 @@ export class DocumentSync {
     return (
       !transaction.local &&
       transaction.origin === this.context.origin &&
-      this.read?.stored.hasInsertions(transaction) === true &&
+      this.read?.start.stored.hasInsertions(transaction) === true &&
       (!this.hadPendingDeletions ||
-        this.read.stored.hasDeletions(transaction.deleteSet))
+        this.read.start.stored.hasDeletions(transaction.deleteSet))
     );
   }
 
-  addUpdate(update: Uint8Array): void {
-    this.queue.addUpdate(update, this.context.progress.version);
+  addUpdate(update: Uint8Array, isAtomic: boolean): void {
+    const { version } = this.context.progress;
+    this.queue.updates.push({ update, version, isAtomic });
     this.read?.sender?.scheduleSend();
   }
 
-  listQueuedUpdates(): Uint8Array[] {
-    return this.queue.updates.map(({ update }) => update);
+  listQueuedUpdates(): QueuedUpdate[] {
+    return [...this.queue.updates];
   }
 
   /**
    * Queues the unsaved `updates` of the document's previous instance instead of the one update of
    * `applyState`. That is safe only before the load, which verifies that the queue completes the log.
    */
-  inheritUpdates(updates: Uint8Array[], applyState?: () => void): void {
+  inheritUpdates(updates: QueuedUpdate[], applyState?: () => void): void {
     const index = this.queue.updates.length;
     applyState?.();
     if (!this.isLoaded()) {
       // An instance that is edited during its removal passes its queue twice.
-      const queued = new Set(this.listQueuedUpdates());
+      const queued = new Set(this.queue.updates.map(({ update }) => update));
       this.queue.updates = [
         ...this.queue.updates.slice(0, index),
         ...updates
-          .filter((update) => !queued.has(update))
-          .map((update) => ({ update, version: 0 })),
+          .filter(({ update }) => !queued.has(update))
+          .map((inherited) => ({ ...inherited, version: 0 })),
         ...this.queue.updates.slice(index + 1),
       ];
     }
@@ -92,14 +124,31 @@ export class DocumentSync {
   private async readRepeatedly(): Promise<void> {
     const { signal, onStateChange } = this.context;
     while (!signal.aborted) {
+      const startMillis = performance.now();
       const error = await this.readUntilError();
-      if (hasCode(error, "deleted") && !signal.aborted) {
-        return this.context.onDelete(error);
+      if (hasCode(error, "deleted", "history-changed") && !signal.aborted) {
+        return this.context.onFinalError(error);
       }
-      this.readError = error instanceof TrimmedError ? undefined : error;
+      this.trustedOnly ||= error instanceof RestartError;
+      const isMissing = error instanceof MissingContentError;
+      const retriesNow =
+        error instanceof TrimmedError ||
+        error instanceof RestartError ||
+        (isMissing && (await this.tryRestoreBase(error.firstEntryNumber)));
+      this.readError = retriesNow ? undefined : error;
       onStateChange();
-      if (this.readError) {
-        await sleep(RETRY_DELAY_MILLIS, signal);
+      if (!retriesNow) {
+        const readMillis = isMissing ? performance.now() - startMillis : 0;
+        await sleep(
+          Math.min(
+            Math.max(
+              RETRY_DELAY_MILLIS,
+              MISSING_CONTENT_DELAY_FACTOR * readMillis,
+            ),
+            MAX_RETRY_DELAY_MILLIS,
+          ),
+          signal,
+        );
       }
     }
   }
@@ -110,14 +159,45 @@ export class DocumentSync {
       controller.abort(),
     );
     const context = { ...this.context, signal: controller.signal };
-    const error = await new DocumentReader(context).followDocument((start) => {
-      const read = this.startRead(context, controller, start);
-      return (page, updates) => this.handlePage(read, page, updates);
-    });
+    const reader = new DocumentReader(context, this.trustedOnly);
+    const error = await checkSource(context)
+      .then(() =>
+        reader.readDocument((start) => {
+          const read = this.startRead(context, controller, start);
+          return (page, updates) => this.handlePage(read, page, updates);
+        }),
+      )
+      .catch(toError);
+    this.previousRead = this.isLoaded() ? this.read : this.previousRead;
     this.read = undefined;
     removeListener();
     controller.abort();
-    return error;
+    return error!;
+  }
+
+  /** Stores a snapshot for the entries below `firstEntryNumber`, if the previous read had all of them. */
+  private async tryRestoreBase(firstEntryNumber: number): Promise<boolean> {
+    const { client, log, binding, signal } = this.context;
+    const read = this.previousRead;
+    if (!read || lacksContent(read.start) || read.start.trust === "unchecked") {
+      return false;
+    }
+    read.sender?.applyAcknowledgedEntries();
+    const { stored } = read.start;
+    if (stored.nextEntryNumber < firstEntryNumber || stored.formatError) {
+      return false;
+    }
+    try {
+      const data = await encodeState(stored.getState());
+      await client.putSnapshot(log, stored.nextEntryNumber - 1, data, {
+        ...binding,
+        signal,
+      });
+      this.previousRead = undefined;
+      return true;
+    } catch {
+      return false; // The error about the missing content stays.
+    }
   }
 
   private startRead(
@@ -125,13 +205,16 @@ export class DocumentSync {
     controller: AbortController,
     start: ReadStart,
   ): LogRead {
-    const { stored, snapshot } = start;
+    const { snapshot } = start;
     const publisher = new SnapshotPublisher(context, start);
-    const read = { context, controller, stored, publisher };
+    const check = new StartCheck(context, start, (error) =>
+      controller.abort(error),
+    );
+    const read = { context, controller, start, publisher, check };
     this.read = read;
     if (snapshot) {
       this.bindLog(snapshot);
-      this.runTransaction(() => applyState(context.doc, snapshot.update));
+      this.runTransaction(() => applyState(context.doc, snapshot.state));
     }
     return read;
   }
@@ -169,12 +252,36 @@ export class DocumentSync {
     if (page.upToDate && !read.sender) {
       read.sender = new UpdateSender(
         read.context,
-        read.stored,
+        read.start.stored,
         this.queue,
         (error) => read.controller.abort(error),
       );
+      this.previousRead = undefined;
+      if (read.start.stored.hasPendingUpdates()) {
+        read.context.onError(this.getGapError());
+      }
+    }
+    if (read.sender) {
+      read.check.recordPage();
     }
     this.readError = undefined;
     onStateChange();
   }
+}
+
+/** A client never changes its cluster, so this precedes every request that could carry restored changes. */
+async function checkSource({
+  client,
+  log,
+  source,
+  signal,
+}: Context): Promise<void> {
+  const { bootstrapId = "" } = await (await client.getConnection(signal)).hello;
+  if ((source.bootstrapId ?? bootstrapId) !== bootstrapId) {
+    throw new RejectedError(
+      "history-changed",
+      `the changes of log=${log} in IndexedDB belong to bootstrapId=${source.bootstrapId}, but the cluster has ${bootstrapId}: open the document again, in a new Y.Doc`,
+    );
+  }
+  source.bootstrapId = undefined;
 }

@@ -1,15 +1,13 @@
 import * as Y from "yjs";
 import { RejectedError } from "../errors.js";
-import {
-  keepClientIdOnInsertion,
-  replaceInheritedClientId,
-} from "./client-id.js";
-import type { LogBinding } from "./context.js";
+import { protectClientIds } from "./client-id.js";
+import type { LogBinding, RestoredSource } from "./context.js";
 import {
   deferListenerExceptions,
   disableFormattingCleanup,
 } from "./document-hooks.js";
 import { RemovedDocument, type Destination } from "./removed-document.js";
+import type { QueuedUpdate } from "./update-queue.js";
 
 export interface TrackedProvider {
   readonly hasUnsavedChanges: boolean;
@@ -26,9 +24,12 @@ interface ProviderCallbacks {
   isConnected: () => boolean;
   hasOwnChanges: () => boolean;
   flushOnce: (pass: FlushPass) => Promise<void>;
-  listQueuedUpdates: () => Uint8Array[];
+  listQueuedUpdates: () => QueuedUpdate[];
   /** Runs `applyState`, whose unsaved changes are those of `queuedUpdates`. */
-  inheritUpdates: (queuedUpdates: Uint8Array[], applyState: () => void) => void;
+  inheritUpdates: (
+    queuedUpdates: QueuedUpdate[],
+    applyState: () => void,
+  ) => void;
   /** Follows each change of the subdocuments' state. */
   onChange: () => void;
 }
@@ -37,7 +38,7 @@ interface ProviderCallbacks {
 interface RetainedUpdate {
   update: Uint8Array;
   /** Its unsaved transactions, which may exceed the limit of one append in total. */
-  queuedUpdates: Uint8Array[];
+  queuedUpdates: QueuedUpdate[];
   destination?: Destination;
   removedDocument?: RemovedDocument;
 }
@@ -56,6 +57,8 @@ export function getTracker(doc: Y.Doc): DocumentTracker {
  * subdocuments, so each one with content needs a provider of its own.
  */
 export class DocumentTracker {
+  /** Outlasts its provider, so that a new one does not send the changes to another cluster. */
+  readonly source: RestoredSource = {};
   private parent?: DocumentTracker;
   private readonly providers = new Map<TrackedProvider, ProviderCallbacks>();
   /** Includes every subdocument with unsaved changes or a running transaction, at any depth. */
@@ -81,12 +84,10 @@ export class DocumentTracker {
 
   constructor(private readonly doc: Y.Doc) {
     this.changed = doc.store.clients.size > 0;
-    replaceInheritedClientId(doc);
-    keepClientIdOnInsertion(doc);
+    protectClientIds(doc);
     disableFormattingCleanup(doc);
     deferListenerExceptions(doc, () => this.parent?.doc);
     doc.on("beforeTransaction", (transaction) => {
-      replaceInheritedClientId(doc);
       this.changed = this.isChanged();
       this.changedAfterRetention = this.retained;
       this.transaction = transaction;
@@ -254,7 +255,6 @@ export class DocumentTracker {
   private trackChild(doc: Y.Doc): void {
     const child = getTracker(doc);
     child.parent = this;
-    replaceInheritedClientId(doc);
     child.notifyAncestors();
   }
 
@@ -268,7 +268,7 @@ export class DocumentTracker {
 
   /** Returns undefined if there is nothing to save, or the editor has deleted a document that it was not saving. */
   private saveAfterRemoval(
-    queuedUpdates: Uint8Array[],
+    queuedUpdates: QueuedUpdate[],
     local: boolean,
   ): RemovedDocument | undefined {
     const [callbacks] = this.providers.values();
@@ -334,10 +334,12 @@ export class DocumentTracker {
     this.hasInheritedChanges = true;
     this.destination ??= retained.destination;
     if (retained.destination) {
-      const { log, binding } = retained.destination;
+      const { log, binding, source } = retained.destination;
+      this.source.bootstrapId ??= source.bootstrapId;
       this.bindLog(log, binding.createdAfter);
     }
-    const applyState = () => Y.applyUpdate(this.doc, retained.update);
+    // Without an origin, an UndoManager would take everybody's content for one edit of this user.
+    const applyState = () => Y.applyUpdate(this.doc, retained.update, this);
     const [callbacks] = this.providers.values();
     if (callbacks) {
       callbacks.inheritUpdates(retained.queuedUpdates, applyState);

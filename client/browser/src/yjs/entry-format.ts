@@ -6,6 +6,9 @@ import * as encoding from "lib0/encoding";
 /** Starts a snapshot entry, followed by its range, which Yjs ignores. */
 const EMPTY_UPDATE = new Uint8Array([0, 0]);
 
+/** An entry that changes no document. */
+export const EMPTY_ENTRY = Uint8Array.of(EMPTY_UPDATE.length, ...EMPTY_UPDATE);
+
 /** A size below this takes one byte. */
 const MIN_LONG_SIZE = 0x80;
 

@@ -1,3 +1,3 @@
-export { discardStoredChanges } from "./change-database.js";
+export { discardStoredChanges } from "./change-writer.js";
 export { GemlogProvider } from "./provider.js";
 export type * from "./types.js";

@@ -14,7 +14,7 @@ import {
   type FlushPass,
 } from "./document-tracker.js";
 import { LocalStore } from "./local-store.js";
-import { RemovedDocument } from "./removed-document.js";
+import { RemovedDocument, type Destination } from "./removed-document.js";
 import { SaveProgress } from "./save-progress.js";
 import { StallMonitor } from "./stall-monitor.js";
 import type {
@@ -83,7 +83,6 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     this.snapshotThresholdBytes = snapshotThresholdBytes;
     this.awareness = awareness ?? new Awareness(doc);
     this.ownsAwareness = !awareness;
-    const { clientID } = doc;
     this.tracker = getTracker(doc);
     this.binding = this.tracker.bindLog(log, createdAfter);
     this.stallMonitor = new StallMonitor(client, log, () =>
@@ -91,23 +90,18 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     );
     this.store =
       persist && "indexedDB" in globalThis ? this.openStore() : undefined;
-    updateAwarenessClientId(this.awareness, clientID);
-    this.tracker.addProvider(
-      this,
-      { client, log, binding: this.binding },
-      {
-        isConnected: () => this.connection !== undefined,
-        hasOwnChanges: () => this.hasOwnChanges(),
-        flushOnce: (pass) => this.flushOnce(pass),
-        listQueuedUpdates: () =>
-          this.connection?.sync.listQueuedUpdates() ?? [],
-        inheritUpdates: (updates, applyState) =>
-          this.connection
-            ? this.connection.sync.inheritUpdates(updates, applyState)
-            : applyState(),
-        onChange: () => this.scheduleOwnEvents(),
-      },
-    );
+    updateAwarenessClientId(this.awareness);
+    this.tracker.addProvider(this, this.getDestination(), {
+      isConnected: () => this.connection !== undefined,
+      hasOwnChanges: () => this.hasOwnChanges(),
+      flushOnce: (pass) => this.flushOnce(pass),
+      listQueuedUpdates: () => this.connection?.sync.listQueuedUpdates() ?? [],
+      inheritUpdates: (updates, applyState) =>
+        this.connection
+          ? this.connection.sync.inheritUpdates(updates, applyState)
+          : applyState(),
+      onChange: () => this.scheduleOwnEvents(),
+    });
     if (doc.store.clients.size > 0) {
       this.progress.recordChange();
       this.store?.addUpdate(Y.encodeStateAsUpdate(doc));
@@ -120,7 +114,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     this.removeStatusListener = client.addStatusListener(({ state, error }) => {
       this.stallMonitor.recordFailure(error);
       if (state === "connected") {
-        void this.store?.readRecords();
+        void this.store?.restorer.readRecords();
       }
       this.handleClientStatus();
     });
@@ -130,24 +124,28 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     }
   }
 
+  private getDestination(): Destination {
+    const { client, log, binding } = this;
+    return { client, log, binding, source: this.tracker.source };
+  }
+
   private openStore(): LocalStore {
-    const { client, log, binding, doc, progress } = this;
+    const { doc, progress } = this;
     return new LocalStore({
-      client,
-      log,
-      binding,
+      ...this.getDestination(),
       doc,
       progress,
       onStateChange: () => this.scheduleEvents(),
       onError: (error) => this.emitError(error),
-      isLoaded: () => this.isLoaded() && !this.inTransaction,
+      isLoaded: () => this.isLoaded(),
+      hasUnsavedSubdocuments: () => this.tracker.hasUnsavedSubdocuments(),
+      onPendingUpdate: (update) => this.handleUpdate(update, this.store),
       onBind: () => {
         if (this.connection) {
           this.disconnect();
           this.connect();
         }
       },
-      onForeignCluster: (error) => this.stopPermanently(error),
     });
   }
 
@@ -160,7 +158,13 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Whether the document has been loaded from the log and from IndexedDB. An outage does not reset it. */
   get synced(): boolean {
-    return this.isLoaded() && !this.store?.isRestoring();
+    return (
+      this.isLoaded() && (!this.isRestoring() || this.store!.restorer.isOverdue)
+    );
+  }
+
+  private isRestoring(): boolean {
+    return this.store?.restorer.isRestoring() ?? false;
   }
 
   private isLoaded(): boolean {
@@ -179,9 +183,13 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     return this.hasUnsavedChanges ? "saving" : "saved";
   }
 
-  /** Whether closing the page now may lose an edit, also of a subdocument. */
+  /** Whether an edit may be unsaved: of the document, of a subdocument, or of an earlier page in IndexedDB. */
   get hasUnsavedChanges(): boolean {
-    return this.hasOwnChanges() || this.tracker.hasUnsavedSubdocuments();
+    return (
+      this.hasOwnChanges() ||
+      this.isRestoring() ||
+      this.tracker.hasUnsavedSubdocuments()
+    );
   }
 
   /** Why the provider is `offline`. It is undefined while loading, and after `disconnect`. */
@@ -207,9 +215,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     }
     const controller = new AbortController();
     const context: Context = {
-      client: this.client,
-      log: this.log,
-      binding: this.binding,
+      ...this.getDestination(),
       doc: this.doc,
       origin: this,
       progress: this.progress,
@@ -219,13 +225,16 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
         this.syncEventCount++;
         this.scheduleEvents();
       },
-      onDelete: (error) => this.stopPermanently(error),
+      onFinalError: (error) => this.stopPermanently(error),
       onError: (error) => this.emitError(error),
     };
     this.connection = { controller, sync: new DocumentSync(context) };
     if (this.doc.store.clients.size > 0) {
       // With this base, the later transactions complete the log, and need not fit one append together.
-      this.connection.sync.addUpdate(Y.encodeStateAsUpdate(this.doc));
+      this.connection.sync.addUpdate(
+        Y.encodeStateAsUpdate(this.doc),
+        /* isAtomic= */ false,
+      );
     }
     this.awarenessSync = new AwarenessSync(context, this.awareness);
     this.scheduleEvents();
@@ -253,8 +262,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   }
 
   private async flushOnce(pass: FlushPass): Promise<void> {
-    if (this.store?.isRestoring()) {
-      await this.store.restored;
+    if (this.isRestoring()) {
+      await this.store?.restorer.restored;
     }
     if (this.doc._transactionCleanups.length > 0) {
       await Promise.resolve(); // A transaction ends before the next microtask.
@@ -285,8 +294,11 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Leaves the client open, which goes on saving the unsaved changes. Only `flush` waits for them. */
   override destroy(): void {
-    if (!this.destroyed && this.hasOwnChanges() && !this.tracker.isRetained()) {
-      void this.saveInBackground();
+    if (!this.destroyed && !this.tracker.isRetained()) {
+      this.store?.ensureCheckpoint();
+      if (this.hasOwnChanges()) {
+        void this.saveInBackground();
+      }
     }
     this.destroyed = true;
     this.stopPermanently(
@@ -306,7 +318,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Reports a failure to the current `error` listeners, or to the console if there are none. */
   private async saveInBackground(): Promise<void> {
-    const { client, log, binding, connection } = this;
+    const { log, connection } = this;
     const listeners = [
       ...(this._observers.get("error") ?? []),
     ] as ProviderEvents["error"][];
@@ -314,14 +326,14 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       this.doc,
       connection?.sync.listQueuedUpdates() ?? [],
       connection
-        ? { client, log, binding }
+        ? this.getDestination()
         : (this.finalError ?? new Error("the provider is disconnected")),
       /* local= */ false,
       () => undefined,
     );
     try {
       await copy.flushDocument();
-      this.store?.removeIntegratedChanges();
+      this.store?.removeAllChanges();
     } catch (cause) {
       const error = new Error(
         `the destroyed provider of log=${log} has unsaved changes: ${toError(cause).message}`,
@@ -368,6 +380,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private readonly selectUpdate = (transaction: Y.Transaction): void => {
     if (this.connection?.sync.isStored(transaction)) {
       this.doc.off("update", this.handleUpdate);
+      this.store?.recordRemoteChange();
     } else if (!this.destroyed) {
       this.doc.on("update", this.handleUpdate);
     }
@@ -376,9 +389,14 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private readonly handleUpdate = (
     update: Uint8Array,
     origin: unknown,
+    _doc?: Y.Doc,
+    transaction?: Y.Transaction,
   ): void => {
     this.progress.recordChange();
-    this.connection?.sync.addUpdate(update);
+    this.connection?.sync.addUpdate(
+      update,
+      /* isAtomic= */ transaction?.local ?? false,
+    );
     if (origin !== this.store) {
       this.store?.addUpdate(update);
     }

@@ -5,9 +5,13 @@ import { addAbortListener } from "../timing.js";
 import type { Context } from "./context.js";
 import { DocumentSync } from "./document-sync.js";
 import { SaveProgress } from "./save-progress.js";
+import type { QueuedUpdate } from "./update-queue.js";
 
 /** Where a document's provider has saved it. */
-export type Destination = Pick<Context, "client" | "log" | "binding">;
+export type Destination = Pick<
+  Context,
+  "client" | "log" | "binding" | "source"
+>;
 
 /**
  * Saves a copy of a subdocument that was removed with unsaved changes. A move to a parent that this
@@ -30,7 +34,7 @@ export class RemovedDocument {
    */
   constructor(
     original: Y.Doc,
-    private readonly queuedUpdates: Uint8Array[],
+    private readonly queuedUpdates: QueuedUpdate[],
     private destination: Destination | Error,
     private readonly local: boolean,
     private readonly onChange: () => void,
@@ -123,7 +127,7 @@ export class RemovedDocument {
         snapshotThresholdBytes: Infinity,
         signal: controller.signal,
         onStateChange: handleChange,
-        onDelete: (error) => this.stopSaving(error),
+        onFinalError: (error) => this.stopSaving(error),
         onError: () => undefined,
       }),
     };

@@ -2,11 +2,8 @@ import { hasCode, OutcomeUnknownError, toError } from "../errors.js";
 import { addAbortListener } from "../timing.js";
 import type { Page } from "../types.js";
 import type { Context } from "./context.js";
-import {
-  DocumentReader,
-  listUnnamedSnapshots,
-  type ReadStart,
-} from "./document-reader.js";
+import { lacksContent, listUnnamedSnapshots } from "./document-reader.js";
+import type { ReadStart } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
 import type { StoredDocument } from "./stored-document.js";
 
@@ -36,11 +33,12 @@ export class SnapshotPublisher {
 
   constructor(
     private readonly context: Context,
-    { stored, snapshot }: ReadStart,
+    private readonly start: ReadStart,
   ) {
+    const { stored, snapshot } = start;
     this.stored = stored;
     this.entryNumber = snapshot?.entryNumber ?? 0;
-    this.stateBytes = snapshot?.update.length ?? 0;
+    this.stateBytes = snapshot?.state.update.length ?? 0;
     addAbortListener(context.signal, () => clearTimeout(this.timer));
   }
 
@@ -79,7 +77,7 @@ export class SnapshotPublisher {
   }
 
   private async runIfDue(action: () => Promise<void>): Promise<void> {
-    if (this.running || !this.isDue()) {
+    if (this.running || !this.isDue() || lacksContent(this.start)) {
       return;
     }
     this.running = true;
@@ -139,51 +137,4 @@ function isExpected(error: unknown): boolean {
       "client-closed",
     )
   );
-}
-
-/**
- * Stores a confirmed snapshot of the log's entries, and returns the number of the last. Its content
- * comes from no snapshot that an editor could have got wrong.
- */
-export async function confirmSnapshot(context: Context): Promise<number> {
-  const { client, log, binding, signal } = context;
-  const stored = await readConfirmedContent(context);
-  const { cursor, nextEntryNumber, formatError, baseEntryNumber } = stored;
-  if (formatError) {
-    throw formatError; // The snapshot would lack that entry.
-  }
-  if (baseEntryNumber !== undefined) {
-    const data = await encodeState(stored.getState());
-    await client
-      .putSnapshot(log, { cursor }, data, { ...binding, signal, confirm: true })
-      .catch((error: unknown) => {
-        if (!hasCode(error, "snapshot-superseded")) {
-          throw error;
-        }
-      });
-  }
-  return nextEntryNumber - 1;
-}
-
-async function readConfirmedContent(context: Context): Promise<StoredDocument> {
-  const controller = new AbortController();
-  const removeListener = addAbortListener(context.signal, (reason) =>
-    controller.abort(reason),
-  );
-  let complete: StoredDocument | undefined;
-  const reader = new DocumentReader(
-    { ...context, signal: controller.signal },
-    /* confirmedOnly= */ true,
-  );
-  const error = await reader.followDocument(({ stored }) => (page) => {
-    if (page.upToDate) {
-      complete = stored;
-      controller.abort();
-    }
-  });
-  removeListener();
-  if (!complete) {
-    throw error;
-  }
-  return complete;
 }

@@ -3,11 +3,17 @@ import { toError } from "../errors.js";
 import type { Entry, Page, SnapshotInfo } from "../types.js";
 import { moveBaseSnapshotFirst } from "./base-snapshot.js";
 import {
+  getContentRanges,
+  includesContent,
+  includesRanges,
+  type ContentRanges,
+} from "./content-ranges.js";
+import {
   decodeEntry,
   decodeSnapshotRange,
   isSnapshotEntry,
 } from "./entry-format.js";
-import type { DocumentState } from "./snapshot-format.js";
+import { encodeDocument, type DocumentState } from "./snapshot-format.js";
 import {
   applyUpdates,
   groupUpdates,
@@ -15,7 +21,7 @@ import {
   type UpdateItem,
 } from "./update-application.js";
 
-/** The content of a log's entries below `nextEntryNumber`, without any local edit. */
+/** What the log is known to hold: the content of its entries below `nextEntryNumber`, without any local edit. */
 export class StoredDocument {
   nextEntryNumber = 1;
   /** The position before `nextEntryNumber`, once a page has arrived. */
@@ -27,17 +33,20 @@ export class StoredDocument {
   formatError?: Error;
   private readonly doc = new Y.Doc();
   private hasDeletedContent = true;
+  private snapshotHasGap = false;
 
   /** The application may change `gcOptions` at any time. */
   constructor(private readonly gcOptions: Pick<Y.Doc, "gc" | "gcFilter">) {}
 
   /** Starts an empty document from a snapshot, or throws and leaves it unusable. */
   applyState(
-    { update, hasDeletedContent }: DocumentState,
+    { update, hasDeletedContent, isVersion1 }: DocumentState,
     { entryNumber }: SnapshotInfo,
   ): void {
     this.hasDeletedContent = hasDeletedContent;
-    this.runTransaction(() => Y.applyUpdateV2(this.doc, copyUpdate(update)));
+    const applyUpdate = isVersion1 ? Y.applyUpdate : Y.applyUpdateV2;
+    this.runTransaction(() => applyUpdate(this.doc, copyUpdate(update)));
+    this.snapshotHasGap = this.hasPendingUpdates();
     this.nextEntryNumber =
       this.firstEntryNumber =
       this.baseEntryNumber =
@@ -47,7 +56,7 @@ export class StoredDocument {
   /** The update includes those that still wait for a predecessor. */
   getState(): DocumentState {
     const { doc, hasDeletedContent } = this;
-    return { update: Y.encodeStateAsUpdateV2(doc), hasDeletedContent };
+    return { ...encodeDocument(doc), hasDeletedContent };
   }
 
   hasPendingUpdates(): boolean {
@@ -55,12 +64,24 @@ export class StoredDocument {
     return pendingStructs !== null || pendingDs !== null;
   }
 
+  /** Whether an update waits for its predecessor, although none of the snapshot did. */
+  hasNewGap(): boolean {
+    return !this.snapshotHasGap && this.hasPendingUpdates();
+  }
+
+  getRanges(): ContentRanges {
+    return getContentRanges(this.doc);
+  }
+
   getClock(client: number): number {
     return Y.getState(this.doc.store, client);
   }
 
   /** Returns the updates of the valid entries, in the order in which to apply them. */
-  applyPage(page: Page, onError: (error: Error) => void): Uint8Array[] {
+  applyPage(
+    page: Pick<Page, "entries" | "nextEntryNumber" | "cursor"> & Partial<Page>,
+    onError: (error: Error) => void,
+  ): Uint8Array[] {
     this.nextEntryNumber = page.nextEntryNumber;
     this.cursor = page.cursor;
     const entries =
@@ -136,16 +157,12 @@ export class StoredDocument {
 
   /** Takes time in proportion to the document's size. */
   hasDeletions(deletions: Y.Snapshot["ds"]): boolean {
-    const stored = Y.snapshot(this.doc).ds;
-    return Y.equalDeleteSets(stored, Y.mergeDeleteSets([stored, deletions]));
+    return includesRanges(this.getRanges().deletions, deletions);
   }
 
+  /** Includes the updates of `local` that wait for a predecessor. */
   hasDocument(local: Y.Doc): boolean {
-    const { sv: clocks, ds: deletions } = Y.snapshot(local);
-    return (
-      [...clocks].every(([client, clock]) => this.hasClock(client, clock)) &&
-      this.hasDeletions(deletions)
-    );
+    return includesContent(this.getRanges(), getContentRanges(local));
   }
 
   /** Returns an update with what `local` has and the log lacks, if there is anything. */
@@ -160,13 +177,12 @@ export class StoredDocument {
   }
 
   /** Returns whether the log would have all of `local` after the append of `updates`. */
-  isCompletedBy(updates: Uint8Array[], local: Y.Doc): boolean {
+  isCompletedBy(updates: UpdateItem[], local: Y.Doc): boolean {
     const copy = new StoredDocument(this.gcOptions);
-    copy.applyInGroups(
-      [Y.encodeStateAsUpdate(this.doc), ...updates].map((update) => ({
-        update,
-      })),
-    );
+    copy.applyInGroups([
+      { update: Y.encodeStateAsUpdate(this.doc) },
+      ...updates,
+    ]);
     return copy.hasDocument(local);
   }
 

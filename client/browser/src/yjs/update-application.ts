@@ -1,4 +1,5 @@
 import * as Y from "yjs";
+import type { DocumentState } from "./snapshot-format.js";
 
 /** Yjs merges the adjacent items of one transaction in quadratic time and memory. */
 const MAX_UPDATES_PER_TRANSACTION = 1000;
@@ -77,8 +78,14 @@ class CopyingDecoder extends Y.UpdateDecoderV2 {
   }
 }
 
-/** Like {@link applyUpdate}, for an update of version 2. */
-export function applyState(doc: Y.Doc, update: Uint8Array): void {
+/** Like {@link applyUpdate}, for a snapshot. */
+export function applyState(
+  doc: Y.Doc,
+  { update, isVersion1 }: DocumentState,
+): void {
+  if (isVersion1) {
+    return Y.applyUpdate(doc, Y.diffUpdate(update, Y.encodeStateVector(doc)));
+  }
   Y.applyUpdateV2(
     doc,
     doc.store.clients.size === 0

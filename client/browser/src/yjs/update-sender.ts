@@ -1,16 +1,20 @@
 import { hasCode, toError, TrimmedError } from "../errors.js";
 import { MAX_BODY_BYTES } from "../http-api.js";
 import { sleep } from "../timing.js";
+import type { Entry } from "../types.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { omitDeletedContent } from "./deleted-content.js";
 import { tryAdvanceBase } from "./document-reader.js";
 import { encodeEntry } from "./entry-format.js";
+import { splitUpdate } from "./split-update.js";
 import type { StoredDocument } from "./stored-document.js";
 import type { QueuedUpdate, UpdateQueue } from "./update-queue.js";
 
 const MAX_BATCH_BYTES = 256 << 10;
 /** The sizes of the entry and of the update take four bytes each. */
 const MAX_UPDATE_BYTES = MAX_BODY_BYTES - 8;
+
+type UpdatePart = Omit<QueuedUpdate, "version">;
 
 /**
  * Appends what the log lacks, then each local update in order. No update is skipped, because that
@@ -21,6 +25,8 @@ export class UpdateSender {
   error?: Error;
   private running = false;
   private hasAppended = false;
+  /** The appended entries that `stored` may not have received yet. */
+  private acknowledgedEntries: Entry[] = [];
 
   /** `onGap` must stop the sender, because the log is deleted, or has lost entries of `stored`. */
   constructor(
@@ -30,13 +36,25 @@ export class UpdateSender {
     private readonly onGap: (error: Error) => void,
   ) {
     queue.updates = this.compareDocuments();
-    void this.sendUpdates();
+    this.scheduleSend(); // A snapshot that the load has made due is queued first.
   }
 
   scheduleSend(): void {
     if (!this.running) {
       this.running = true;
       queueMicrotask(() => void this.sendUpdates());
+    }
+  }
+
+  /** Adds to `stored` the own entries that directly follow it. Its read must have ended. */
+  applyAcknowledgedEntries(): void {
+    for (const entry of this.acknowledgedEntries) {
+      if (entry.number === this.stored.nextEntryNumber) {
+        this.stored.applyPage(
+          { entries: [entry], nextEntryNumber: entry.number + 1, cursor: "" },
+          this.context.onError,
+        );
+      }
     }
   }
 
@@ -51,6 +69,7 @@ export class UpdateSender {
         this.error = undefined;
         break;
       }
+      this.splitFirstUpdate();
       await this.sendBatch(this.queue.updates);
     }
     this.running = false;
@@ -65,15 +84,25 @@ export class UpdateSender {
       return [];
     }
     progress.recordChange();
-    const parts = this.splitDifference(update);
-    return parts.map((part, index) => ({
-      update: part,
-      version: index === parts.length - 1 ? progress.version : 0,
-    }));
+    return assignVersion(this.splitDifference(update), progress.version);
+  }
+
+  /** A restored or imported state may exceed the limit of an append. */
+  private splitFirstUpdate(): void {
+    const { update, version, isAtomic } = this.queue.updates[0]!;
+    if (!isAtomic && update.length > MAX_UPDATE_BYTES) {
+      const missing = this.stored.omitStoredInsertions(update);
+      const parts = splitUpdate(missing, MAX_UPDATE_BYTES).map((update) => ({
+        update,
+        isAtomic: true,
+      }));
+      this.queue.updates.splice(0, 1, ...assignVersion(parts, version));
+    }
   }
 
   /** The difference may exceed the limit of an append, although none of its transactions does. */
-  private splitDifference(difference: Uint8Array): Uint8Array[] {
+  private splitDifference(difference: Uint8Array): UpdatePart[] {
+    const whole = [{ update: difference, isAtomic: false }];
     const { doc } = this.context;
     const shrinkUpdate = (update: Uint8Array) => {
       const missing =
@@ -88,10 +117,13 @@ export class UpdateSender {
       ? MAX_UPDATE_BYTES
       : MAX_BATCH_BYTES;
     if (difference.length <= maxBytes) {
-      return [difference];
+      return whole;
     }
-    const queued = this.queue.updates.map(({ update }) => shrinkUpdate(update));
-    return this.stored.isCompletedBy(queued, doc) ? queued : [difference];
+    const queued = this.queue.updates.map(({ update, isAtomic }) => ({
+      update: shrinkUpdate(update),
+      isAtomic,
+    }));
+    return this.stored.isCompletedBy(queued, doc) ? queued : whole;
   }
 
   private isContentRefused(): boolean {
@@ -104,13 +136,15 @@ export class UpdateSender {
     const { updates, version } = selectBatch(queue);
     try {
       let firstEntryNumber = 1;
-      await client.append(log, encodeEntry(updates), {
+      const data = encodeEntry(updates);
+      const range = await client.append(log, data, {
         ...binding,
         signal,
         snapshotted: true,
         onFirstRetained: (entryNumber) => (firstEntryNumber = entryNumber),
       });
       signal.throwIfAborted();
+      this.recordAcknowledgment(data, range?.firstEntryNumber);
       await this.checkBaseEntry(firstEntryNumber);
       signal.throwIfAborted();
       this.hasAppended = true;
@@ -136,6 +170,13 @@ export class UpdateSender {
     }
   }
 
+  private recordAcknowledgment(data: Uint8Array, number = 0): void {
+    this.acknowledgedEntries = [
+      ...this.acknowledgedEntries,
+      { number, data, timestampMillis: 0 },
+    ].filter((entry) => entry.number >= this.stored.nextEntryNumber);
+  }
+
   /** An update is useless without its predecessors, and a subscription at the log's end misses their trim. */
   private async checkBaseEntry(firstEntryNumber: number): Promise<void> {
     const { log } = this.context;
@@ -152,6 +193,14 @@ export class UpdateSender {
       );
     }
   }
+}
+
+/** The changes through `version` are saved only with the last part. */
+function assignVersion(parts: UpdatePart[], version: number): QueuedUpdate[] {
+  return parts.map((part, index) => ({
+    ...part,
+    version: index === parts.length - 1 ? version : 0,
+  }));
 }
 
 function selectBatch(queue: QueuedUpdate[]) {

@@ -1,0 +1,246 @@
+import { RejectedError } from "../errors.js";
+import {
+  ChangeDatabase,
+  NO_SUBJECT,
+  type ChangeRecord,
+  type LogIdentity,
+} from "./change-database.js";
+import type { Context } from "./context.js";
+import { EMPTY_ENTRY } from "./entry-format.js";
+
+/** After this long without the log, stored changes are shown on the assumption that it still exists. */
+const RESTORE_TIMEOUT_MILLIS = 2000;
+
+export interface RestorerContext extends Pick<
+  Context,
+  | "client"
+  | "log"
+  | "binding"
+  | "source"
+  | "signal"
+  | "onStateChange"
+  | "onError"
+> {
+  /** Whether the document has every entry that the log had when it was opened. */
+  isLoaded: () => boolean;
+  /** Follows the binding of a document whose log has not answered. */
+  onBind: () => void;
+  onSubject: () => void;
+  onRecord: (record: ChangeRecord) => void;
+  /** Reports a record of a deleted log. */
+  onObsoleteRecord: (record: ChangeRecord) => void;
+  onDatabaseError: (cause: unknown) => void;
+}
+
+/** Finds the records of earlier pages and other tabs that belong to this subject, cluster and log. */
+export class ChangeRestorer {
+  /** Resolves once each earlier record is restored or is known not to belong here, or on abort. */
+  readonly restored: Promise<void>;
+  /** Whether that is taking longer than a page should wait to show the document. */
+  isOverdue = false;
+  private resolveRestored?: () => void;
+  private subject?: string;
+  private bootstrapId?: string;
+  private hasLoaded = false;
+  /** Whether a client with a subject may save the records without one. */
+  private mayAdopt?: boolean;
+  private isAdoptionRequested = false;
+  private undecidedRecords?: ChangeRecord[];
+  private readonly restoredKeys = new Set<string>();
+
+  constructor(
+    private readonly context: RestorerContext,
+    private readonly ownWriterId: string,
+  ) {
+    const { client, signal, onStateChange } = context;
+    this.restored = new Promise((resolve) => (this.resolveRestored = resolve));
+    const timer = setTimeout(() => {
+      this.isOverdue = true;
+      onStateChange();
+    }, RESTORE_TIMEOUT_MILLIS);
+    signal.addEventListener("abort", () => {
+      clearTimeout(timer);
+      this.finishRestore();
+    });
+    void client.getSubject().then((subject) => {
+      this.subject = subject;
+      context.onSubject();
+    });
+    void client
+      .getConnection(signal)
+      .then(({ hello }) => hello)
+      .then(
+        ({ bootstrapId = "" }) => this.recordCluster(bootstrapId),
+        () => undefined, // The provider has stopped.
+      );
+    void this.readRecords();
+  }
+
+  isRestoring(): boolean {
+    return this.resolveRestored !== undefined;
+  }
+
+  getIdentity(): LogIdentity & { subject: string } {
+    return {
+      subject: this.subject ?? NO_SUBJECT,
+      isPublic: this.isPublic(),
+      bootstrapId: this.context.source.bootstrapId ?? this.bootstrapId,
+      createdAfter: this.context.binding.createdAfter,
+    };
+  }
+
+  /** An empty or malformed token may precede a sign-in, unless a server has accepted it. */
+  private isPublic(): boolean {
+    return this.subject === undefined
+      ? this.hasLoaded
+      : this.subject === NO_SUBJECT;
+  }
+
+  /** Also finds the changes of tabs that were closed during an outage. */
+  async readRecords(): Promise<void> {
+    try {
+      const database = await ChangeDatabase.open();
+      const records = await database.readRecords(this.context.log);
+      this.undecidedRecords = records
+        .filter(
+          ({ key }) =>
+            key[2] !== this.ownWriterId && !this.restoredKeys.has(String(key)),
+        )
+        .sort((first, second) => first.storedMillis - second.storedMillis);
+      this.context.onStateChange();
+      if (this.bootstrapId !== undefined) {
+        await database.markForeignRecords(records, this.bootstrapId);
+      }
+    } catch (cause) {
+      this.context.onDatabaseError(cause);
+      this.finishRestore();
+    }
+  }
+
+  private recordCluster(bootstrapId: string): void {
+    this.bootstrapId = bootstrapId;
+    void this.readRecords();
+  }
+
+  /** Must follow each change of the provider's state, outside any transaction. */
+  restoreRecords(): void {
+    const { client, binding, isLoaded } = this.context;
+    this.hasLoaded ||= isLoaded();
+    const records = this.undecidedRecords;
+    const mayWait =
+      (binding.createdAfter === undefined || this.bootstrapId === undefined) &&
+      !this.isOverdue &&
+      client.getStatus().state !== "offline";
+    if (!records || (records.length > 0 && mayWait)) {
+      return;
+    }
+    const owned = records.filter((record) => this.isOwned(record));
+    this.undecidedRecords = records.filter(
+      (record) => this.isOwned(record) === undefined,
+    );
+    for (const record of this.selectRecords(owned)) {
+      this.restoredKeys.add(String(record.key));
+      this.context.onRecord(record);
+    }
+    if (this.undecidedRecords.length === 0) {
+      this.undecidedRecords = undefined;
+      this.finishRestore();
+    } else if (this.hasLoaded && !this.isAdoptionRequested) {
+      void this.decideAdoption();
+    }
+  }
+
+  /** Returns undefined until a token or a server tells. */
+  private isOwned(record: ChangeRecord): boolean | undefined {
+    const subject = record.key[1];
+    if (subject !== NO_SUBJECT) {
+      return this.subject === undefined && !this.hasLoaded
+        ? undefined
+        : subject === this.subject;
+    }
+    if (this.isPublic() || (record.isPublic && this.subject === undefined)) {
+      return true;
+    }
+    // One of another cluster or a deleted log is never applied.
+    return this.hasLoaded && !this.isOfLog(record) ? true : this.mayAdopt;
+  }
+
+  /** The author of a record without a subject is unknown, so only a user who may edit the document gets it. */
+  private async decideAdoption(): Promise<void> {
+    const { client, log, binding, signal, onStateChange } = this.context;
+    this.isAdoptionRequested = true;
+    this.mayAdopt = await client
+      .append(log, EMPTY_ENTRY, { ...binding, signal, snapshotted: true })
+      .then(
+        () => true,
+        () => false,
+      );
+    onStateChange();
+  }
+
+  private isOfCluster({ bootstrapId, isForeign }: ChangeRecord): boolean {
+    const expected = this.getIdentity().bootstrapId;
+    return (
+      (bootstrapId ?? expected) === expected &&
+      (!isForeign || this.bootstrapId !== undefined)
+    );
+  }
+
+  private isOfLog(record: ChangeRecord): boolean {
+    const { createdAfter } = this.context.binding;
+    return (
+      this.isOfCluster(record) &&
+      (record.createdAfter ?? createdAfter) === createdAfter
+    );
+  }
+
+  /** Returns the records of this cluster and log. If those are unknown, the latest records decide. */
+  private selectRecords(records: ChangeRecord[]): ChangeRecord[] {
+    const { binding, source, log, onBind, onError } = this.context;
+    const findLatest = <Field extends keyof LogIdentity>(
+      candidates: ChangeRecord[],
+      field: Field,
+    ) =>
+      candidates.filter((record) => record[field] !== undefined).at(-1)?.[
+        field
+      ];
+    const previousId = source.bootstrapId;
+    if (this.bootstrapId === undefined) {
+      source.bootstrapId ??= findLatest(
+        records.filter(({ isForeign }) => !isForeign),
+        "bootstrapId",
+      );
+    }
+    const ofCluster = records.filter((record) => this.isOfCluster(record));
+    const createdAfter =
+      binding.createdAfter ?? findLatest(ofCluster, "createdAfter");
+    if (
+      binding.createdAfter !== createdAfter ||
+      source.bootstrapId !== previousId
+    ) {
+      binding.createdAfter = createdAfter;
+      onBind();
+    }
+    const obsolete = ofCluster.filter(
+      (record) => (record.createdAfter ?? Infinity) < (createdAfter ?? 0),
+    );
+    if (obsolete.length > 0) {
+      obsolete.forEach(this.context.onObsoleteRecord);
+      onError(
+        new RejectedError(
+          "deleted",
+          `the unsaved changes in IndexedDB were discarded, because log=${log} was deleted after them`,
+        ),
+      );
+    }
+    return records.filter((record) => this.isOfLog(record));
+  }
+
+  private finishRestore(): void {
+    if (this.resolveRestored) {
+      this.resolveRestored();
+      this.resolveRestored = undefined;
+      this.context.onStateChange();
+    }
+  }
+}

@@ -1,0 +1,67 @@
+import { hasCode, RejectedError } from "../errors.js";
+import { includesContent } from "./content-ranges.js";
+import type { Context } from "./context.js";
+import { createGapError, readTrustedContent } from "./document-reader.js";
+import { loadSnapshot, type ReadStart } from "./read-start.js";
+import { encodeState } from "./snapshot-format.js";
+
+/**
+ * Stores a confirmed snapshot of the log's entries, and returns the number of the last. It replaces
+ * the other snapshots and lets retention trim, so it fails unless its content is the whole document.
+ */
+export async function confirmSnapshot(context: Context): Promise<number> {
+  const { client, log, binding, signal } = context;
+  const read = await readTrustedContent(context);
+  const { cursor, nextEntryNumber, formatError, baseEntryNumber } = read.stored;
+  if (formatError) {
+    throw formatError; // The snapshot would lack that entry.
+  }
+  if (baseEntryNumber !== undefined) {
+    await checkWhole(context, read);
+    const data = await encodeState(read.stored.getState());
+    await client
+      .putSnapshot(log, { cursor }, data, { ...binding, signal, confirm: true })
+      .catch((error: unknown) => {
+        if (!hasCode(error, "snapshot-superseded")) {
+          throw error;
+        }
+      });
+  }
+  return nextEntryNumber - 1;
+}
+
+async function checkWhole(
+  context: Context,
+  { stored, snapshot, trust }: ReadStart,
+): Promise<void> {
+  const { client, log, binding, signal } = context;
+  if (trust === "proved") {
+    return;
+  }
+  if (trust !== "base") {
+    throw new RejectedError(
+      "incomplete",
+      `log=${log} may lack content before its first retained entry: check the document, and copy it to a new log`,
+    );
+  }
+  if (snapshot?.confirmed ? stored.hasNewGap() : stored.hasPendingUpdates()) {
+    throw createGapError(log);
+  }
+  const latest = await client.getSnapshot(log, { ...binding, signal });
+  if (
+    latest &&
+    !latest.confirmed &&
+    latest.entryNumber < stored.nextEntryNumber
+  ) {
+    const other = await loadSnapshot(context, latest);
+    if (
+      !(other instanceof Error) &&
+      !includesContent(stored.getRanges(), other.stored.getRanges())
+    ) {
+      throw new RejectedError(
+        "incomplete",
+        `the snapshot at entryNumber=${latest.entryNumber} of log=${log} has content that its lowest snapshot and its entries lack`,
+      );
+    }
+  }
+}

@@ -1,0 +1,82 @@
+import * as encoding from "lib0/encoding";
+import * as Y from "yjs";
+
+type Struct = ReturnType<typeof Y.decodeUpdate>["structs"][number];
+
+/** Returns updates that together equal `update`. Only one with a single value may exceed `maxBytes`. */
+export function splitUpdate(
+  update: Uint8Array,
+  maxBytes: number,
+): Uint8Array[] {
+  if (update.length <= maxBytes) {
+    return [update];
+  }
+  const encodeParts = (structs: Struct[]): Uint8Array[] => {
+    const part = encodeStructs(structs);
+    const divisible = structs.length === 1 ? splitStruct(structs[0]!) : structs;
+    const middle = divisible.length >> 1;
+    return part.length <= maxBytes || middle === 0
+      ? [part]
+      : [divisible.slice(0, middle), divisible.slice(middle)].flatMap(
+          encodeParts,
+        );
+  };
+  return [
+    ...encodeParts(Y.decodeUpdate(update).structs),
+    extractDeletions(update),
+  ];
+}
+
+/** Returns an update with only the deletions of `update`. */
+export function extractDeletions(update: Uint8Array): Uint8Array {
+  const { to } = Y.parseUpdateMeta(update);
+  return Y.diffUpdate(update, Y.encodeStateVector(to));
+}
+
+/** The structs of each client must be adjacent, and without a gap. */
+function encodeStructs(structs: Struct[]): Uint8Array {
+  const structsByClient = new Map<number, Struct[]>();
+  for (const struct of structs) {
+    const clientStructs = structsByClient.get(struct.id.client) ?? [];
+    structsByClient.set(struct.id.client, clientStructs);
+    clientStructs.push(struct);
+  }
+  const encoder = new Y.UpdateEncoderV1();
+  encoding.writeVarUint(encoder.restEncoder, structsByClient.size);
+  for (const [client, clientStructs] of structsByClient) {
+    encoding.writeVarUint(encoder.restEncoder, clientStructs.length);
+    encoder.writeClient(client);
+    encoding.writeVarUint(encoder.restEncoder, clientStructs[0]!.id.clock);
+    clientStructs.forEach((struct) => struct.write(encoder, 0));
+  }
+  encoding.writeVarUint(encoder.restEncoder, 0); // The number of clients with deletions.
+  return encoder.toUint8Array();
+}
+
+/** Yjs merges adjacent insertions, so one item may have the content of many transactions. */
+function splitStruct(struct: Struct): Struct[] {
+  if (!(struct instanceof Y.Item) || struct.length === 1) {
+    return [struct];
+  }
+  const { id, origin, rightOrigin, parent, parentSub } = struct;
+  const left = struct.content.copy();
+  let offset = struct.length >> 1;
+  if (
+    left instanceof Y.ContentString &&
+    left.str.codePointAt(offset - 1)! > 0xffff
+  ) {
+    offset++; // Yjs would replace both halves of a surrogate pair.
+  }
+  const right = left.splice(offset);
+  const createId = (delta: number) => Y.createID(id.client, id.clock + delta);
+  const createItem = (
+    id: Y.ID,
+    origin: Y.ID | null,
+    content: Y.Item["content"],
+  ) =>
+    new Y.Item(id, null, origin, null, rightOrigin, parent, parentSub, content);
+  return [
+    createItem(id, origin, left),
+    createItem(createId(offset), createId(offset - 1), right),
+  ];
+}

@@ -1,0 +1,113 @@
+import { RejectedError } from "../errors.js";
+import { sleep } from "../timing.js";
+import { includesContent, type ContentRanges } from "./content-ranges.js";
+import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
+import { readTrustedContent } from "./document-reader.js";
+import { EMPTY_ENTRY } from "./entry-format.js";
+import { RestartError, type ReadStart } from "./read-start.js";
+import { encodeState } from "./snapshot-format.js";
+
+/**
+ * Compares a document that was opened from an `unchecked` start with the entries which that start
+ * stands for. Anyone with `append` can store any snapshot. See journal/yjs-whole-documents.md.
+ */
+export class StartCheck {
+  private started = false;
+  private onPage?: () => void;
+
+  /** `onRestart` must stop the read, and load the document again from a trusted start. */
+  constructor(
+    private readonly context: Context,
+    private readonly start: ReadStart,
+    private readonly onRestart: (error: RestartError) => void,
+  ) {}
+
+  /** Follows each page once the document is loaded. */
+  recordPage(): void {
+    const { trust, stored } = this.start;
+    if (
+      !this.started &&
+      trust === "unchecked" &&
+      stored.baseEntryNumber !== undefined
+    ) {
+      this.started = true;
+      void this.checkRepeatedly();
+    }
+    this.onPage?.();
+  }
+
+  private async checkRepeatedly(): Promise<void> {
+    const { signal } = this.context;
+    await sleep(0, signal); // The application shows the document first.
+    while (!signal.aborted) {
+      try {
+        return await this.compareWithEntries();
+      } catch {
+        await sleep(RETRY_DELAY_MILLIS, signal); // The document's own read reports a lasting error.
+      }
+    }
+  }
+
+  private async compareWithEntries(): Promise<void> {
+    const { context, start } = this;
+    const { stored } = start;
+    const ranges = stored.getRanges();
+    const trusted = await readTrustedContent({
+      ...context,
+      onError: () => undefined,
+    });
+    while (stored.nextEntryNumber < trusted.stored.nextEntryNumber) {
+      await new Promise<void>((resolve) => (this.onPage = resolve));
+    }
+    context.signal.throwIfAborted();
+    const trustedRanges = trusted.stored.getRanges();
+    const hasSurplus = isSurplusProved(trusted, trustedRanges, ranges);
+    if (hasSurplus && !trusted.stored.hasNewGap()) {
+      await this.replaceSnapshot(trusted).catch(() => undefined); // A viewer cannot.
+      context.onFinalError(
+        new RejectedError(
+          "wrong-snapshot",
+          `the snapshot at entryNumber=${start.snapshot?.entryNumber} of log=${context.log} has changes that are in no entry: open the document again, in a new Y.Doc`,
+        ),
+      );
+    } else if (
+      hasSurplus ||
+      !includesContent(stored.getRanges(), trustedRanges)
+    ) {
+      // Later entries may depend on the surplus, which the next load appends.
+      this.onRestart(new RestartError());
+    } else {
+      start.trust = trusted.trust;
+      context.onStateChange();
+    }
+  }
+
+  /** Only a snapshot at a higher position replaces another, so it may need an entry without content. */
+  private async replaceSnapshot({ stored }: ReadStart): Promise<void> {
+    const { client, log, binding, signal } = this.context;
+    const options = { ...binding, signal };
+    let at = stored.nextEntryNumber - 1;
+    if (at === this.start.snapshot?.entryNumber) {
+      await client.appendIf(log, at++, EMPTY_ENTRY, options);
+    }
+    await client.putSnapshot(
+      log,
+      at,
+      await encodeState(stored.getState()),
+      options,
+    );
+  }
+}
+
+/** Beside an unproved start, further content may be what that start lacks. */
+function isSurplusProved(
+  { trust, stored }: ReadStart,
+  trustedRanges: ContentRanges,
+  ranges: ContentRanges,
+): boolean {
+  return (
+    trust === "proved" &&
+    !stored.formatError &&
+    !includesContent(trustedRanges, ranges)
+  );
+}

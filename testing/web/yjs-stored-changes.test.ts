@@ -1,0 +1,381 @@
+/** The changes that a page keeps in IndexedDB reach their log, and nobody else. */
+
+import type { Page } from "playwright-core";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import { startBrowser, type ClientBrowser } from "./browser.js";
+import { openClient, pollValue } from "./client-fixtures.js";
+import { Cluster } from "./cluster.js";
+import { FaultProxy } from "./fault-proxy.js";
+import { loadEditor } from "./yjs-fixtures.js";
+import type { WorkspaceOptions } from "./yjs-page-workload.js";
+
+vi.setConfig({ testTimeout: 120_000 });
+
+declare const gemlog: typeof import("./yjs-page-workload.js");
+
+let clusters: Cluster[];
+let url: string;
+let secureUrl: string;
+let browser: ClientBrowser;
+let tokens: Record<"ada" | "viewer" | "stranger", string>;
+
+beforeAll(async () => {
+  vi.stubEnv("NODE_TLS_REJECT_UNAUTHORIZED", "0"); // The cluster has a CA of its own.
+  browser = await startBrowser("yjs-page-workload.ts");
+  clusters = await Promise.all(
+    [[], ["--secure"]].map((options) =>
+      Cluster.start({}, "--servers=1", "--controllers=1", ...options),
+    ),
+  );
+  [url, secureUrl] = await Promise.all(
+    clusters.map(async (cluster) => (await cluster.getServers())[0].httpUrl),
+  );
+  const [ada, viewer, stranger] = await Promise.all([
+    clusters[1].createToken("ada", "read,append", "--prefix="),
+    clusters[1].createToken("viewer", "read", "--prefix="),
+    clusters[1].createToken("stranger", "read,append", "--prefix=stranger/"),
+  ]);
+  tokens = { ada, viewer, stranger };
+});
+
+afterAll(() =>
+  Promise.all([
+    browser?.close(),
+    ...(clusters ?? []).map((cluster) => cluster.remove()),
+  ]),
+);
+
+async function startProxy(
+  serverUrl: string,
+  online = true,
+): Promise<FaultProxy> {
+  const proxy = await FaultProxy.start(serverUrl);
+  onTestFinished(() => proxy.stop());
+  proxy.setOnline(online);
+  return proxy;
+}
+
+async function openTab(): Promise<Page> {
+  const tab = await browser.openTab();
+  onTestFinished(() => tab.close());
+  return tab;
+}
+
+/** Reloads `tab`, and opens the documents under `prefix` in it. */
+async function reopenWorkspace(
+  tab: Page,
+  { url }: FaultProxy,
+  prefix: string,
+  options?: Partial<WorkspaceOptions>,
+) {
+  await tab.reload();
+  const handle = await tab.evaluateHandle(
+    (options) => new gemlog.PageWorkspace(options),
+    { url, prefix, ...options },
+  );
+  const getState = () => handle.evaluate((page) => page.getState());
+  return {
+    handle,
+    getState,
+    appendText: (text: string, name?: string) =>
+      handle.evaluate(
+        (page, [text, name]) => page.appendText(text!, name),
+        [text, name],
+      ),
+    waitForState: (expected: object) =>
+      pollValue(getState).toMatchObject(expected),
+  };
+}
+
+/** Returns a page that has saved "saved". */
+async function saveDocument(
+  prefix: string,
+  serverUrl = url,
+  options?: Partial<WorkspaceOptions>,
+) {
+  const [proxy, tab] = [await startProxy(serverUrl), await openTab()];
+  const page = await reopenWorkspace(tab, proxy, prefix, options);
+  await page.appendText("saved");
+  await page.waitForState({ saveState: "saved" });
+  const disconnect = async () => {
+    proxy.setOnline(false);
+    await page.waitForState({ isOffline: true });
+  };
+  return { proxy, tab, page, disconnect };
+}
+
+const countRecords = (tab: Page, prefix: string) =>
+  tab.evaluate(
+    async (prefix) => (await gemlog.listRecords(prefix)).length,
+    prefix,
+  );
+
+const loadRoot = (prefix: string, serverUrl = url) =>
+  loadEditor(
+    openClient(serverUrl, { getToken: () => tokens.ada }),
+    `${prefix}root`,
+    { snapshotThresholdBytes: Infinity },
+  );
+
+test("edits after an empty first token belong to the subject that signs in", async () => {
+  const [proxy, tab] = [await startProxy(secureUrl), await openTab()];
+  const first = await reopenWorkspace(tab, proxy, "late/", { token: "" });
+  await first.appendText("early");
+  await first.handle.evaluate(
+    (page, token) => (page.options.token = token),
+    tokens.ada,
+  );
+  await first.waitForState({ saveState: "saved" });
+  proxy.setOnline(false);
+  await first.appendText(" offline");
+  await tab.reload();
+  proxy.setOnline(true);
+
+  const next = await reopenWorkspace(tab, proxy, "late/", { token: "" });
+  expect(await next.handle.evaluate((page) => page.tryFlush(2500))).toBe(false);
+  await next.waitForState({ texts: { root: "" } });
+
+  const ada = await reopenWorkspace(tab, proxy, "late/", { token: tokens.ada });
+  await ada.waitForState({
+    texts: { root: "early offline" },
+    saveState: "saved",
+  });
+});
+
+test("a record without a subject goes only to a user who may edit its document", async () => {
+  const [proxy, tab] = [await startProxy(secureUrl), await openTab()];
+  await tab.evaluate(() => {
+    const doc = new gemlog.Y.Doc();
+    doc.getText().insert(0, "private");
+    return gemlog.putLegacyRecord(
+      "ownerless/root",
+      "",
+      gemlog.Y.encodeStateAsUpdate(doc),
+    );
+  });
+  const open = (token: string) =>
+    reopenWorkspace(tab, proxy, "ownerless/", { token });
+
+  for (const token of ["", tokens.stranger]) {
+    const page = await open(token);
+    expect(await page.handle.evaluate((page) => page.tryFlush(2500))).toBe(
+      false,
+    );
+    expect((await page.getState()).texts).toEqual({ root: "" });
+  }
+  await (
+    await open(tokens.viewer)
+  ).waitForState({ texts: { root: "" }, saveState: "saved" });
+  await (
+    await open(tokens.ada)
+  ).waitForState({ texts: { root: "private" }, saveState: "saved" });
+
+  expect((await loadRoot("ownerless/", secureUrl)).getText()).toBe("private");
+  await pollValue(() => countRecords(tab, "ownerless/")).toBe(0);
+});
+
+test("a page whose cluster accepts an empty token shows its edits offline", async () => {
+  const { proxy, tab, page, disconnect } = await saveDocument("public/", url, {
+    token: "",
+  });
+  await disconnect();
+  await page.appendText(" offline");
+
+  const next = await reopenWorkspace(tab, proxy, "public/", { token: "" });
+
+  await next.waitForState({ texts: { root: "saved offline" } });
+});
+
+test("a stored document of over 10 MiB is saved, and a later edit too", async () => {
+  const [proxy, tab] = [await startProxy(url), await openTab()];
+  await tab.evaluate(() => {
+    const doc = new gemlog.Y.Doc();
+    for (let index = 0; index < 12; index++) {
+      doc.getArray("images").push([new Uint8Array(1_000_000)]);
+    }
+    return gemlog.putLegacyRecord(
+      "large/root",
+      "",
+      gemlog.Y.encodeStateAsUpdate(doc),
+    );
+  });
+
+  const page = await reopenWorkspace(tab, proxy, "large/", {
+    snapshotThresholdBytes: Infinity,
+  });
+  await page.appendText("later");
+
+  await pollValue(async () => {
+    const { errorCode, saveState } = await page.getState();
+    return errorCode === "too-large" || saveState === "saved";
+  }).toBe(true);
+  const { doc, getText } = await loadRoot("large/");
+  expect([doc.getArray("images").length, getText()]).toEqual([12, "later"]);
+});
+
+test.each(["cleared", "discarded"])(
+  "edits survive a reload after the stored changes were %s",
+  async (cause) => {
+    const { proxy, tab, page, disconnect } = await saveDocument(`${cause}/`);
+    await disconnect();
+    await page.appendText(" before");
+    await pollValue(() => countRecords(tab, `${cause}/`)).toBeGreaterThan(0);
+    if (cause === "cleared") {
+      const session = await tab.context().newCDPSession(tab);
+      await session.send("Storage.clearDataForOrigin", {
+        origin: browser.origin,
+        storageTypes: "indexeddb",
+      });
+    } else {
+      await (await openTab()).evaluate(() => gemlog.discardStoredChanges());
+    }
+    await page.appendText(" after");
+    await pollValue(() =>
+      tab.evaluate(
+        async (prefix) =>
+          (await gemlog.listRecords(prefix))
+            .map(({ update }) => new TextDecoder().decode(update))
+            .join(),
+        `${cause}/`,
+      ),
+    ).toContain("before");
+
+    const next = await reopenWorkspace(tab, proxy, `${cause}/`);
+    proxy.setOnline(true);
+
+    await next.waitForState({ saveState: "saved" });
+    expect((await loadRoot(`${cause}/`)).getText()).toBe("saved before after");
+  },
+);
+
+test("a stored change whose predecessor is lost is kept in the log, and reported", async () => {
+  const [proxy, tab] = [await startProxy(url, false), await openTab()];
+  const predecessor = await tab.evaluate(async () => {
+    const { Y } = gemlog;
+    const doc = new Y.Doc();
+    doc.getText().insert(0, "lost");
+    const [first, stateVector] = [
+      Y.encodeStateAsUpdate(doc),
+      Y.encodeStateVector(doc),
+    ];
+    doc.getText().insert(4, " hidden");
+    await gemlog.putLegacyRecord(
+      "orphan/root",
+      "",
+      Y.encodeStateAsUpdate(doc, stateVector),
+    );
+    return [...first];
+  });
+  const page = await reopenWorkspace(tab, proxy, "orphan/");
+  await page.waitForState({ isOffline: true });
+  expect(await page.handle.evaluate((page) => page.tryFlush(500))).toBe(false);
+  expect(await page.getState()).toMatchObject({ hasUnsavedChanges: true });
+
+  proxy.setOnline(true);
+
+  await page.waitForState({
+    hasUnsavedChanges: false,
+    errors: [expect.stringContaining("stay hidden")],
+  });
+  await openClient(url).append(
+    "orphan/root",
+    Uint8Array.of(predecessor.length, ...predecessor),
+  );
+  expect((await loadRoot("orphan/")).getText()).toBe("lost hidden");
+});
+
+test("flush waits for the edit that a destroyed provider has left", async () => {
+  const { proxy, tab, page } = await saveDocument("left/");
+  proxy.setOnline(false);
+  await page.handle.evaluate((page) => {
+    page.appendText(" unsaved");
+    page.destroyProviders();
+  });
+  await pollValue(() => countRecords(tab, "left/")).toBeGreaterThan(0);
+
+  const next = await reopenWorkspace(tab, proxy, "left/");
+
+  expect(await next.handle.evaluate((page) => page.tryFlush(2500))).toBe(false);
+  await next.waitForState({
+    hasUnsavedChanges: true,
+    texts: { root: "saved unsaved" },
+  });
+});
+
+test("a sign-out in the task of the last edit leaves no record", async () => {
+  const { tab, page, disconnect } = await saveDocument("sign-out/");
+  await disconnect();
+
+  await page.handle.evaluate((page) => {
+    page.appendText(" private");
+    return page.signOut();
+  });
+
+  await tab.reload();
+  expect(await countRecords(tab, "sign-out/")).toBe(0);
+});
+
+test("an offline reload shows a subdocument that alone was edited, and the root's flush saves it", async () => {
+  const { proxy, tab, page, disconnect } = await saveDocument("nested/");
+  await page.handle.evaluate((page) => {
+    page.placeSubdocument("page");
+    return page.provider.flush();
+  });
+  await disconnect();
+  await page.appendText("offline", "page");
+
+  const next = await reopenWorkspace(tab, proxy, "nested/");
+
+  await next.waitForState({ texts: { root: "saved", page: "offline" } });
+  proxy.setOnline(true);
+  await next.handle.evaluate((page) => page.provider.flush());
+  expect((await loadEditor(openClient(url), "nested/page")).getText()).toBe(
+    "offline",
+  );
+  await pollValue(() => countRecords(tab, "nested/")).toBe(0);
+});
+
+test("another cluster gets nothing from a destroyed provider, and gets later offline edits", async () => {
+  const options = { token: tokens.ada };
+  const { tab, page, disconnect } = await saveDocument(
+    "foreign/",
+    secureUrl,
+    options,
+  );
+  await disconnect();
+  await page.appendText(" unsaved");
+  const proxy = await startProxy(url, false);
+  const destroyed = await reopenWorkspace(tab, proxy, "foreign/", options);
+  await destroyed.waitForState({ texts: { root: "saved unsaved" } });
+
+  await destroyed.handle.evaluate((page) => page.destroyProviders());
+  proxy.setOnline(true);
+
+  await pollValue(
+    async () =>
+      (await destroyed.getState()).errors.length +
+      (await openClient(url).list("foreign/")).length,
+  ).toBe(1);
+  expect(await openClient(url).list("foreign/")).toEqual([]);
+  await (
+    await reopenWorkspace(tab, proxy, "foreign/", options)
+  ).waitForState({ saveState: "saved" });
+  await pollValue(() =>
+    tab.evaluate(async () =>
+      (await gemlog.listRecords("foreign/")).every(
+        ({ isForeign }) => isForeign,
+      ),
+    ),
+  ).toBe(true);
+  proxy.setOnline(false);
+  const offline = await reopenWorkspace(tab, proxy, "foreign/", options);
+  await offline.waitForState({
+    isOffline: true,
+    hasUnsavedChanges: false,
+    texts: { root: "" },
+  });
+  await offline.appendText("new");
+  proxy.setOnline(true);
+  await offline.waitForState({ saveState: "saved" });
+  expect((await loadRoot("foreign/")).getText()).toBe("new");
+});
