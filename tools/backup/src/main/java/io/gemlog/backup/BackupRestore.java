@@ -5,7 +5,9 @@ import io.gemlog.client.NamePage;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.tenant.TenantCommand.ImportRules;
 import io.gemlog.protocol.tenant.TenantRule;
+import io.gemlog.protocol.tenant.TenantRules;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,10 +38,11 @@ public record BackupRestore(
     }
     AtomicLong reservedGapCount = new AtomicLong();
     ByteBudget budget = new ByteBudget();
+    CapacityRetry retry = new CapacityRetry();
     progress.runShards(
         snapshot.shards().size(),
         shard -> {
-          var target = new ClusterTarget(client, adminConnector, budget, reservedGapCount);
+          var target = new ClusterTarget(client, adminConnector, budget, reservedGapCount, retry);
           new LogRestorer(directory, snapshot, target, progress).restoreShard(shard);
           target.awaitWrites();
         });
@@ -49,7 +52,9 @@ public record BackupRestore(
   }
 
   /** Follows the logs, which a quota could refuse. */
-  private void importRules(List<TenantRule> rules) throws IOException {
+  private void importRules(List<TenantRule> exported) throws IOException {
+    List<TenantRule> rules =
+        exported.stream().sorted(Comparator.comparingInt(TenantRules::getBucketNumber)).toList();
     try (AdminClient admin = adminConnector.connectAdmin()) {
       for (int start = 0; start < rules.size(); start += ImportRules.MAX_RULE_COUNT) {
         int end = Math.min(start + ImportRules.MAX_RULE_COUNT, rules.size());

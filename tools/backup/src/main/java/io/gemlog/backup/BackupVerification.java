@@ -3,14 +3,20 @@ package io.gemlog.backup;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.NamePage;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.protocol.snapshot.SnapshotInfo;
+import io.gemlog.protocol.tenant.QuotaLimits;
+import io.gemlog.protocol.tenant.TenantRule;
+import io.gemlog.protocol.tenant.TenantRule.PrefixQuota;
+import io.gemlog.protocol.tenant.TenantRule.Revocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +39,8 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
    * Also compares the snapshot with a cluster. The exported cluster may have later writes; any
    * other must be identical, except for expired logs and what retention has trimmed.
    */
-  public void verifyCluster(BackupClient client) throws IOException, InterruptedException {
+  public void verifyCluster(BackupClient client, AdminConnector adminConnector)
+      throws IOException, InterruptedException {
     NamePage cluster = client.listNames(0, null).join();
     boolean exact = !cluster.clusterId().equals(snapshot.clusterId());
     if (!exact && snapshot.predatesBootstrap(client.getBootstrapId())) {
@@ -59,7 +66,34 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
               + missing.keySet()
               + " are behind the loss that the exported cluster had accepted");
     }
+    if (exact) {
+      compareRules(adminConnector);
+    }
     restored.checkSnapshotsExported(RESTORE_ADVICE);
+  }
+
+  /** The cluster may have further rules, and a later revocation of a subject. */
+  private void compareRules(AdminConnector adminConnector) throws IOException {
+    Map<String, Long> revokedMillis = new HashMap<>();
+    Map<String, QuotaLimits> quotas = new HashMap<>();
+    try (AdminClient admin = adminConnector.connectAdmin()) {
+      for (TenantRule rule : admin.getTenants().listRules().join()) {
+        if (rule instanceof Revocation revocation) {
+          revokedMillis.put(revocation.subject(), revocation.issuedBeforeMillis());
+        } else if (rule instanceof PrefixQuota quota) {
+          quotas.put(quota.prefix(), quota.limits());
+        }
+      }
+    }
+    for (TenantRule rule : snapshot.rules()) {
+      if (rule instanceof Revocation revocation
+          ? revokedMillis.getOrDefault(rule.getKey(), Long.MIN_VALUE)
+              < revocation.issuedBeforeMillis()
+          : rule instanceof PrefixQuota quota
+              && !quota.limits().equals(quotas.get(rule.getKey()))) {
+        throw new IOException("the cluster lacks the backup's rule=" + rule);
+      }
+    }
   }
 
   private void compareShard(BackupClient client, int shard, boolean exact) throws IOException {

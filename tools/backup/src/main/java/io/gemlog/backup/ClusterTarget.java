@@ -13,19 +13,34 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
-/** Pipelines the writes of one thread to a cluster. All threads share the budget and the count. */
+/**
+ * Pipelines the writes of one thread to a cluster. A write that may need capacity in the log index
+ * may be repeated, so the log's later writes wait for it. All threads share the constructor's
+ * arguments.
+ */
 final class ClusterTarget implements RestoreTarget {
   private final BackupClient client;
   private final AdminConnector adminConnector;
   private final ByteBudget budget;
   private final AtomicLong reservedGapCount;
+  private final CapacityRetry retry;
   private final RequestWindow window = new RequestWindow();
+
+  private String currentLog = "";
+
+  /** Whether the previous write imported entries to the current log, which therefore exists. */
+  private boolean importingEntries;
+
+  /** Completes once the next write of the current log may be sent. */
+  private CompletableFuture<?> gate = CompletableFuture.allOf();
 
   ClusterTarget(
       BackupClient client,
       AdminConnector adminConnector,
       ByteBudget budget,
-      AtomicLong reservedGapCount) {
+      AtomicLong reservedGapCount,
+      CapacityRetry retry) {
+    this.retry = retry;
     this.client = client;
     this.adminConnector = adminConnector;
     this.budget = budget;
@@ -47,37 +62,55 @@ final class ClusterTarget implements RestoreTarget {
   public void importEntries(
       String log, long firstEntryNumber, long timestampMillis, List<Entry> entries) {
     List<byte[]> payloads = entries.stream().map(Entry::data).toList();
-    sendWrite(
-        Entry.getCostBytes(entries),
-        () -> client.importEntries(log, firstEntryNumber, timestampMillis, payloads));
+    long sizeBytes = Entry.getCostBytes(entries);
+    Supplier<CompletableFuture<?>> sender =
+        () -> client.importEntries(log, firstEntryNumber, timestampMillis, payloads);
+    if (importingEntries && log.equals(currentLog)) {
+      window.addRequest(budget.sendRequest(sizeBytes, () -> sendPipelined(sender)), sizeBytes);
+    } else {
+      sendRepeatably(log, sizeBytes, sender);
+    }
+    importingEntries = true;
   }
 
   @Override
   public void importSnapshot(String log, SnapshotInfo info, byte[] data) {
-    sendWrite(data.length, () -> client.importSnapshot(log, info, data));
+    sendRepeatably(log, data.length, () -> client.importSnapshot(log, info, data));
   }
 
   @Override
   public void updateProperties(String log, WriteCondition condition, LogProperties updates) {
-    sendWrite(
-        updates.estimateBytes(), () -> client.appendBatchIf(log, condition, List.of(), updates));
+    sendRepeatably(
+        log,
+        updates.estimateBytes(),
+        () -> client.appendBatchIf(log, condition, List.of(), updates));
   }
 
   @Override
   public void deleteLog(String log, WriteCondition condition) {
-    window.addRequest(client.deleteIf(log, condition), 0);
+    sendRepeatably(log, 0, () -> client.deleteIf(log, condition));
   }
 
   @Override
   public void claimWriterEpoch(String log, long epoch) {
-    window.addRequest(client.claimWriterEpoch(log, epoch), 0);
+    sendRepeatably(log, 0, () -> client.claimWriterEpoch(log, epoch));
   }
 
   void awaitWrites() {
     window.awaitAll();
   }
 
-  private void sendWrite(long sizeBytes, Supplier<CompletableFuture<?>> sender) {
-    window.addRequest(budget.sendRequest(sizeBytes, sender), sizeBytes);
+  private CompletableFuture<?> sendPipelined(Supplier<CompletableFuture<?>> sender) {
+    CompletableFuture<CompletableFuture<?>> sent = gate.thenApply(_ -> sender.get());
+    gate = sent;
+    return sent.thenCompose(write -> write);
+  }
+
+  private void sendRepeatably(String log, long sizeBytes, Supplier<CompletableFuture<?>> sender) {
+    CompletableFuture<?> previous = log.equals(currentLog) ? gate : CompletableFuture.allOf();
+    currentLog = log;
+    importingEntries = false;
+    gate = budget.sendRequest(sizeBytes, () -> previous.thenCompose(_ -> retry.sendWrite(sender)));
+    window.addRequest(gate, sizeBytes);
   }
 }

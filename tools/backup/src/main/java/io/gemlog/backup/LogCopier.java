@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,8 @@ final class LogCopier {
   private static final int PAGE_BYTES = 2 << 20;
   private static final int PAGE_ENTRIES = 10_000;
 
-  private record PendingLog(LogImage previous, CompletableFuture<LogSlice> firstPage) {}
+  /** {@code firstPage} is empty if it was too large to keep until the log's turn. */
+  private record PendingLog(LogImage previous, CompletableFuture<Optional<LogSlice>> firstPage) {}
 
   private final BackupClient client;
   private final FrameWriter data;
@@ -80,7 +82,12 @@ final class LogCopier {
                           ? readPage(name, exportedEntryNumber + 1, FIRST_PAGE_BYTES)
                           : CompletableFuture.completedFuture(slice);
                     });
-    pendingLogs.add(new PendingLog(previous, firstPage));
+    boolean prefetched = pendingLimit > 1;
+    pendingLogs.add(
+        new PendingLog(
+            previous,
+            firstPage.thenApply(
+                page -> Optional.of(page).filter(_ -> !prefetched || !isLarge(page)))));
     if (lastExportedEntry != null && lastExportedEntry.getCostBytes() > LARGE_PAGE_BYTES) {
       finishLogs();
     }
@@ -124,9 +131,19 @@ final class LogCopier {
     LogName name = pending.previous().name();
     long copiedEntryNumber = pending.previous().state().lastEntryNumber();
     var snapshots = new SnapshotCopier(client, data, progress, pending.previous());
-    LogSlice page = copySnapshots(snapshots, pending.firstPage().join(), name, copiedEntryNumber);
-    boolean large = Entry.getCostBytes(page.entries()) > LARGE_PAGE_BYTES;
-    pendingLimit = large ? 1 : Math.min(pendingLimit + 1, MAX_PENDING_LOGS);
+    LogSlice page =
+        pending
+            .firstPage()
+            .join()
+            .orElseGet(
+                () ->
+                    readPage(
+                            name,
+                            pending.previous().state().lastEntryNumber() + 1,
+                            FIRST_PAGE_BYTES)
+                        .join());
+    page = copySnapshots(snapshots, page, name, copiedEntryNumber);
+    pendingLimit = isLarge(page) ? 1 : Math.min(pendingLimit + 1, MAX_PENDING_LOGS);
     LogState state = page.state();
     if (isBehind(state, pending.previous().state())) {
       throw createRegressionError(pending.previous(), state);
@@ -183,6 +200,10 @@ final class LogCopier {
       throws IOException {
     return snapshots.copySnapshots(
         page, () -> readPage(name, copiedEntryNumber + 1, FIRST_PAGE_BYTES).join());
+  }
+
+  private static boolean isLarge(LogSlice page) {
+    return Entry.getCostBytes(page.entries()) > LARGE_PAGE_BYTES;
   }
 
   private static boolean hasEntriesAfter(LogState state, long entryNumber) {

@@ -1,5 +1,6 @@
 package io.gemlog.backup;
 
+import io.gemlog.protocol.Limits;
 import java.io.IOException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -10,7 +11,13 @@ import java.util.stream.IntStream;
 
 /** Runs a blocking task for each shard, on a bounded number of threads. */
 final class ShardTasks {
-  private static final int THREAD_COUNT = 8;
+  private static final int MAX_THREAD_COUNT = 8;
+
+  /** A thread holds several copies of an entry of the largest size. */
+  private static final long HEAP_BYTES_PER_THREAD = 8L * Limits.MAX_ENTRY_BYTES;
+
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, MAX_THREAD_COUNT);
 
   interface Task {
     void run(int shard) throws IOException;

@@ -262,6 +262,11 @@ public final class TenantRules {
     return buckets.length == 0 ? null : buckets[getBucketNumber(hash)];
   }
 
+  /** A decision stores each bucket that it changes, so a bulk change should follow this order. */
+  public static int getBucketNumber(TenantRule rule) {
+    return getBucketNumber(computeHash(rule.getKey().getBytes(UTF_8)));
+  }
+
   private static int getBucketNumber(int hash) {
     return (hash ^ hash >>> 16) & (BUCKET_COUNT - 1);
   }

@@ -35,11 +35,16 @@ final class TenantCommands {
   /** Only a revocation or a deletion may use this much of it, so that quotas block neither. */
   private static final int RESERVED_BYTES = MAX_RULE_BYTES / 4;
 
+  /** The rules of a backup have fit, but arrive in another order, and their ids may grow. */
+  private static final int MAX_IMPORTED_BYTES = MAX_RULE_BYTES + MAX_RULE_BYTES / 8;
+
   private static final int MAX_DELETION_COUNT = 256;
   private static final long MAX_CLOCK_DIFFERENCE_MILLIS = TimeUnit.MINUTES.toMillis(5);
   private static final long MILLIS_PER_SECOND = TimeUnit.SECONDS.toMillis(1);
 
   private final ClusterState state;
+
+  private boolean importing;
 
   TenantCommands(ClusterState state) {
     this.state = state;
@@ -47,6 +52,7 @@ final class TenantCommands {
 
   /** Changes the state, and returns the reply. */
   Message applyCommand(TenantCommand command) {
+    importing = command instanceof ImportRules;
     try {
       return switch (command) {
         case Revoke revoke -> revokeSubject(revoke);
@@ -171,7 +177,10 @@ final class TenantCommands {
   private void putRule(TenantRule rule) {
     if (getRules().findRule(rule.getClass(), rule.getKey()) == null) {
       long bytes = (long) getRules().getEncodedBytes() + ByteWriter.encode(rule::writeTo).length;
-      int limitBytes = MAX_RULE_BYTES - (rule instanceof PrefixQuota ? RESERVED_BYTES : 0);
+      int limitBytes =
+          importing
+              ? MAX_IMPORTED_BYTES
+              : MAX_RULE_BYTES - (rule instanceof PrefixQuota ? RESERVED_BYTES : 0);
       checkArgument(
           bytes <= limitBytes,
           "the revocations and quotas would take bytes=%d, which exceeds the limit of %d: remove quotas, or run `gemlog admin forget-revocations`",

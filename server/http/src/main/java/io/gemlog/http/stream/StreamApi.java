@@ -344,10 +344,12 @@ public final class StreamApi {
     runWriteOnceKnown(
         exchange,
         log,
-        () ->
-            new RemoveRequest(
-                    client, exchange, log, condition -> writer.trimIf(log, condition, before))
-                .start());
+        () -> {
+          exchange.getOffsets().checkPlainNumber("before", Long.toString(before), before - 1);
+          new RemoveRequest(
+                  client, exchange, log, condition -> writer.trimIf(log, condition, before))
+              .start();
+        });
   }
 
   private void joinPresence(Exchange exchange) {

@@ -88,16 +88,7 @@ public final class Offsets {
     }
     long entryNumber = Long.parseLong(matcher.group("number"));
     if (!clusterTag.equals(tag)) {
-      if (awaitsCursorReset && entryNumber > 0) {
-        throw new HttpError(
-            HttpResponseStatus.GONE,
-            "other-cluster",
-            parameter
-                + "="
-                + text
-                + " is a plain entry number, and "
-                + ClusterMetadata.CURSOR_RESET_ADVICE);
-      }
+      checkPlainNumber(parameter, text, entryNumber);
       return new LogCursor(entryNumber, LogIdentity.ANY);
     }
     String branch = matcher.group("branch");
@@ -105,6 +96,20 @@ public final class Offsets {
         entryNumber,
         matcher.group("start") != null,
         branch == null ? 0 : HexFormat.fromHexDigitsToLong(branch));
+  }
+
+  /** Refuses a position after {@code entryNumber} that may be of the cluster before a restore. */
+  public void checkPlainNumber(String parameter, String text, long entryNumber) {
+    if (awaitsCursorReset && entryNumber > 0) {
+      throw new HttpError(
+          HttpResponseStatus.GONE,
+          "other-cluster",
+          parameter
+              + "="
+              + text
+              + " is a plain entry number, and "
+              + ClusterMetadata.CURSOR_RESET_ADVICE);
+    }
   }
 
   private static String padNumber(long number) {

@@ -129,7 +129,7 @@ public final class BackupCommand {
           || clientOptions.getDirectory() != null
           || getSpec().commandLine().getParseResult().hasMatchedOption("--bootstrap")) {
         try (BackupClient client = connect()) {
-          verification.verifyCluster(client);
+          verification.verifyCluster(client, clientOptions::connectAdmin);
         }
       } else {
         verification.verifyFiles();

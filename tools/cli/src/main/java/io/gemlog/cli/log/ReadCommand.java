@@ -79,7 +79,7 @@ public final class ReadCommand extends LogCommand {
     try (GemlogClient client =
             clientOptions
                 .createClientBuilder()
-                .storesEntryNumbers(fromEntryNumber != null)
+                .storesEntryNumbers(fromEntryNumber != null || beforeEntryNumber != Long.MAX_VALUE)
                 .maxResultBytes(PAGE_BYTES)
                 .build();
         EntryPrinter printer = EntryPrinter.create(streams.output(), json)) {

@@ -62,6 +62,13 @@ final class CursorAfterRestoreTest {
     CommandResult.runCommand("read", "doc", bootstrap).assertSuccess();
     CommandResult.runCommand("read", "doc", "--from=3", bootstrap)
         .assertFailure(1, "confirm-cursor-reset");
+    CommandResult.runCommand("read", "doc", "--before=3", bootstrap)
+        .assertFailure(1, "confirm-cursor-reset");
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpApi api = new HttpApi(http, RESTORED.getCluster().getServer(1).getHttpUrl());
+      HttpApi.assertError(
+          api.send("POST", "/v1/trim/doc?before=3", ""), 410, "confirm-cursor-reset");
+    }
     assertThat(greetAsVersion2()).isInstanceOf(Goodbye.class);
 
     try (GemlogClient client = RESTORED.createClientBuilder().build()) {

@@ -42,7 +42,10 @@ final class ShortPageComparisonTest {
               .exportCluster();
       Progress progress = new Progress();
 
-      new BackupVerification(directory, snapshot, progress).verifyCluster(shortenPages(client));
+      new BackupVerification(directory, snapshot, progress)
+          .verifyCluster(
+              shortenPages(client),
+              () -> CLUSTER.getCluster().connectAdmin(ClusterExtension.TIMEOUT));
 
       assertThat(progress.toString()).contains("entries=3");
     }

@@ -24,6 +24,7 @@ import io.gemlog.cluster.Directories;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
+import io.gemlog.cluster.NodeId;
 import io.gemlog.cluster.TemporaryCluster;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
@@ -41,7 +42,10 @@ import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.protocol.snapshot.SnapshotId;
 import io.gemlog.protocol.snapshot.SnapshotInfo;
 import io.gemlog.protocol.tenant.QuotaLimits;
+import io.gemlog.protocol.tenant.TenantCommand.ImportRules;
 import io.gemlog.protocol.tenant.TenantRule;
+import io.gemlog.protocol.tenant.TenantRule.PrefixQuota;
+import io.gemlog.protocol.tenant.TenantRule.Revocation;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -50,9 +54,11 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,7 +193,90 @@ class BackupCommandTest {
           .containsExactlyInAnyOrderElementsOf(rules)
           .hasSize(2);
       assertThat(admin.getTenants().getUsage("acme/").join().logCount()).isEqualTo(2);
+      runBackup(target, "verify").assertSuccess();
+      admin.getTenants().forgetRevocations(Instant.now().plusSeconds(60)).join();
+      runBackup(target, "verify").assertFailure(1, "lacks the backup's rule", "mallory");
     }
+  }
+
+  /** The revocations follow the quotas here, and may take the bytes that those may not. */
+  @Test
+  void restoresRulesBeyondTheShareOfQuotas() throws Exception {
+    String padding = "x".repeat(Limits.MAX_NAME_BYTES - 8);
+    List<TenantRule> rules = new ArrayList<>();
+    for (int index = 0; index < (6 << 20) / (Limits.MAX_NAME_BYTES + 32); index++) {
+      rules.add(new PrefixQuota("q" + index + padding, 0, new QuotaLimits(1L, null, null)));
+    }
+    for (int index = 0; index < 8_000; index++) {
+      rules.add(new Revocation(index + "x".repeat(100), 1_000));
+    }
+    try (AdminClient admin = connectAdmin(source)) {
+      for (int start = 0; start < rules.size(); start += ImportRules.MAX_RULE_COUNT) {
+        admin
+            .getTenants()
+            .importRules(
+                rules.subList(start, Math.min(rules.size(), start + ImportRules.MAX_RULE_COUNT)))
+            .join();
+      }
+    }
+    runBackup(source, "export").assertSuccess();
+
+    LocalCluster target = startCluster(1, 1);
+    runBackup(target, "restore").assertSuccess();
+
+    runBackup(target, "verify").assertSuccess();
+  }
+
+  @Test
+  void restoresMoreDeletedNamesThanTheLogIndexHolds() throws IOException {
+    for (int round = 0; round < 4; round++) {
+      List<String> logs =
+          IntStream.range(round * SMALL_LOG_COUNT, (round + 1) * SMALL_LOG_COUNT)
+              .mapToObj(index -> "deleted/" + index)
+              .toList();
+      logs.stream()
+          .map(log -> client.append(log, encode("a")))
+          .toList()
+          .forEach(CompletableFuture::join);
+      logs.stream()
+          .filter(log -> !log.endsWith("00"))
+          .map(client::delete)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target =
+        startCluster(
+            1, 1, new LaunchOptions().putSetting(NodeId.Role.SERVER, "log-index-size", "256KiB"));
+
+    runBackup(target, "restore").assertSuccess();
+
+    runBackup(target, "verify").assertSuccess();
+  }
+
+  @Test
+  void exportsLargeEntriesAmongSmallLogsOnASmallHeap() throws Exception {
+    List<String> logs =
+        IntStream.range(0, 200)
+            .mapToObj(index -> "log/" + index)
+            .sorted(Comparator.comparing(LogName::of))
+            .toList();
+    for (int index = 0; index < logs.size(); index++) {
+      // The small logs at the start of a shard let the export fetch many at once.
+      client
+          .append(logs.get(index), new byte[index >= 40 && index < 56 ? Limits.MAX_ENTRY_BYTES : 1])
+          .join();
+    }
+    ProcessBuilder export =
+        CommandResult.createProcess(
+            "backup",
+            "export",
+            backup.toString(),
+            "--timeout=60",
+            "--directory=" + source.getDirectory());
+    export.environment().put("JAVA_TOOL_OPTIONS", "-Xmx128m");
+
+    assertThat(CommandResult.runProcess(export).assertSuccess()).contains("logs=200 ");
   }
 
   @Test
@@ -520,8 +609,13 @@ class BackupCommandTest {
   }
 
   private LocalCluster startCluster(int serverCount, int shardCount) throws IOException {
+    return startCluster(serverCount, shardCount, new LaunchOptions());
+  }
+
+  private LocalCluster startCluster(int serverCount, int shardCount, LaunchOptions options)
+      throws IOException {
     ClusterLayout layout = ClusterLayout.onFreePorts(serverCount, 1).withShardCount(shardCount);
-    TemporaryCluster temporary = TemporaryCluster.start(directory, layout, new LaunchOptions());
+    TemporaryCluster temporary = TemporaryCluster.start(directory, layout, options);
     resources.add(temporary);
     return temporary.getCluster();
   }
