@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class ClientBuilder {
   private boolean chainConditionalWrites = true;
   private boolean ordersMultiStepCalls = true;
   private boolean storesEntryNumbers = true;
+  private @Nullable LongConsumer rulesIndexListener;
 
   ClientBuilder(List<Address> bootstrapAddresses) {
     checkArgument(!bootstrapAddresses.isEmpty(), "bootstrapAddresses is empty");
@@ -139,6 +141,15 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * For a gateway with a node's certificate, on its own loop: {@code listener} gets the index of a
+   * view with new revocations, before any result that is later than their completion.
+   */
+  public ClientBuilder rulesIndexListener(@Nullable LongConsumer listener) {
+    this.rulesIndexListener = listener;
+    return this;
+  }
+
   /** Creates a client with a thread of its own. It connects at its first request. */
   public GemlogClient build() {
     return buildWithThread(toOptions(/* shedsLoad= */ true));
@@ -175,6 +186,7 @@ public final class ClientBuilder {
   public GemlogClient build(EventLoop loop, Network network, Consumer<ClusterDelta> viewListener) {
     ClientEngine engine = new ClientEngine(loop, network, toOptions(/* shedsLoad= */ true));
     engine.viewListener = viewListener;
+    engine.rulesIndexListener = rulesIndexListener;
     return new DefaultClient(engine, timeout, () -> {});
   }
 

@@ -9,10 +9,12 @@ import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PresenceMessage;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.protocol.message.SessionMessage.RulesIndex;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,9 @@ final class ClientEngine implements ServerConnection.Listener {
 
   /** Set before the first request. */
   Consumer<ClusterDelta> viewListener = delta -> {};
+
+  /** Null unless this is a gateway's client. Set before the first request. */
+  @Nullable LongConsumer rulesIndexListener;
 
   private final ClusterView view = new ClusterView();
   private final RequestTable table = new RequestTable();
@@ -122,6 +127,9 @@ final class ClientEngine implements ServerConnection.Listener {
 
   @Override
   public void onReady(ServerConnection connection) {
+    if (rulesIndexListener != null) {
+      connection.send(new RulesIndex(0));
+    }
     follower.handleReady(connection);
     router.handleReady(connection);
   }
@@ -138,6 +146,8 @@ final class ClientEngine implements ServerConnection.Listener {
       table.dispatchPresence(presence);
     } else if (message instanceof Pong pong) {
       fetchViewIfBehind(connection, pong.viewIndex());
+    } else if (message instanceof RulesIndex rules && rulesIndexListener != null) {
+      rulesIndexListener.accept(rules.viewIndex());
     } else if (message instanceof ViewUpdate update) {
       applyDelta(update.delta());
       fetchViewIfBehind(connection, update.delta().index());

@@ -112,7 +112,9 @@ public final class HttpGateway {
   }
 
   private static ClientBuilder createClientBuilder(Settings settings, NettyRuntime runtime) {
+    NodeCredentials credentials = runtime.getCredentials();
     return GemlogClient.builder(List.of(redirectOwnAddress(settings, runtime)))
+        .rulesIndexListener(credentials == null ? null : credentials::requireViewIndex)
         .clusterId(settings.get(NodeSettings.CLUSTER_ID))
         .timeout(Duration.ofNanos(settings.get(HttpSettings.OPERATION_TIMEOUT)))
         .maxPendingRequests(HttpSettings.getMaxPendingRequests(settings))

@@ -37,6 +37,7 @@ import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
+import io.gemlog.protocol.message.SessionMessage.RulesIndex;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.protocol.message.TenantMessage.FetchRules;
 import io.gemlog.replication.Backup;
@@ -127,6 +128,7 @@ final class ClientSession implements ConnectionHandler {
       case AwaitTakeover awaited -> expediteTakeover(awaited.shard());
       case FetchStatistics fetch ->
           connection.send(new StatisticsResult(fetch.requestId(), server.statistics().get()));
+      case RulesIndex _ -> server.rules().addGateway(connection);
       case Ping _ -> connection.send(new Pong(view.getIndex()));
       case FetchView fetch -> server.views().respondToFetch(connection, fetch);
       case InspectLog inspect ->
@@ -500,6 +502,7 @@ final class ClientSession implements ConnectionHandler {
     connection.close();
     queries.close();
     server.views().removeFollower(connection);
+    server.rules().removeGateway(connection);
     subscriptions.close();
     presence.close();
     changeWatches.close();

@@ -60,6 +60,7 @@ public final class DataServer implements Node {
   private final ViewStore viewStore;
   private final SalvageFile salvages;
   private final Registration registration;
+  private final RulesAnnouncer rulesAnnouncer;
 
   /** Null until the server is ready, and again once it stops. */
   private @Nullable Replicator replicator;
@@ -78,6 +79,7 @@ public final class DataServer implements Node {
     this.controllers = new ControllerLink(node, views);
     this.shards = new ShardServices(node, storage, views.getView(), controllers, metrics);
     views.addListener(_ -> shards.oldClients.refuseAfterSplit());
+    this.rulesAnnouncer = new RulesAnnouncer(node.loop(), views.getView());
     views.addListener(_ -> updateTenantRules());
     this.viewStore = new ViewStore(node, views, controllers, storage);
     this.salvages = new SalvageFile(node);
@@ -110,6 +112,7 @@ public final class DataServer implements Node {
         new RunningReads(node.loop(), node.settings()),
         shards.listings,
         new ErasureRequests(storage, views.getView(), registration::getSelf),
+        rulesAnnouncer,
         metrics,
         this::getStatistics,
         () -> replicator);
@@ -117,6 +120,7 @@ public final class DataServer implements Node {
 
   private void updateTenantRules() {
     shards.tenants.updateRules();
+    rulesAnnouncer.handleViewChange();
     if (tenantRules != null) {
       tenantRules = views.getView().getTenantRules();
     }
@@ -131,6 +135,11 @@ public final class DataServer implements Node {
   @Override
   public boolean mayLackRevocations() {
     return tenantRules != null && !controllers.getLease().isValid();
+  }
+
+  /** Makes tokens wait until the view has reached {@code index}. Any thread may call this. */
+  public void requireViewIndex(long index) {
+    controllers.getLease().requireIndex(index);
   }
 
   private void startReplication(Member self) {

@@ -33,6 +33,7 @@ record ServerContext(
     RunningReads runningReads,
     ListingQueue listings,
     ErasureRequests erasures,
+    RulesAnnouncer rules,
     ServerMetrics metrics,
     Supplier<ServerStatistics> statistics,
     Supplier<@Nullable Replicator> replicator) {

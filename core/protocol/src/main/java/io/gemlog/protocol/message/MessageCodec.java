@@ -142,6 +142,7 @@ public final class MessageCodec {
     registerType(164, TenantMessage.PrefixStatus.class, TenantMessage.PrefixStatus::readFrom);
     registerType(165, TenantMessage.UsageReport.class, TenantMessage.UsageReport::readFrom);
     registerType(166, TenantMessage.UsageTotals.class, TenantMessage.UsageTotals::readFrom);
+    registerType(157, SessionMessage.RulesIndex.class, SessionMessage.RulesIndex::readFrom);
     registerType(159, AdminMessage.ConfirmTime.class, AdminMessage.ConfirmTime::readFrom);
     registerType(150, AdminMessage.RemoveController.class, AdminMessage.RemoveController::readFrom);
     registerType(190, AdminMessage.SplitShard.class, AdminMessage.SplitShard::readFrom);

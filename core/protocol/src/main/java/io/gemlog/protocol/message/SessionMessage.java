@@ -223,6 +223,21 @@ public sealed interface SessionMessage extends Message {
   }
 
   /**
+   * From a gateway, with 0: asks for these messages. From a server: the results that follow may be
+   * later than a revocation, which a view has from {@code viewIndex} on.
+   */
+  record RulesIndex(long viewIndex) implements SessionMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(viewIndex);
+    }
+
+    static RulesIndex readFrom(ByteReader reader) {
+      return new RulesIndex(reader.readVarLong());
+    }
+  }
+
+  /**
    * Asks for the changes after {@code afterIndex}. The receiver answers at once, even if it has
    * none.
    *

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -50,6 +51,7 @@ public final class NodeCredentials implements AutoCloseable {
   private volatile LongSupplier tokenClock = System::currentTimeMillis;
   private volatile boolean clockConfirmed = true;
   private volatile Supplier<@Nullable TenantRules> rules = () -> TenantRules.EMPTY;
+  private volatile LongConsumer viewRequirement = index -> {};
   private volatile BooleanSupplier rulesUnconfirmed = () -> false;
 
   private NodeCredentials(Settings settings) throws IOException {
@@ -199,6 +201,16 @@ public final class NodeCredentials implements AutoCloseable {
   public void setRuleSource(Supplier<@Nullable TenantRules> source, BooleanSupplier unconfirmed) {
     rules = source;
     rulesUnconfirmed = unconfirmed;
+  }
+
+  /** Sets what implements {@link #requireViewIndex}. Any thread calls it. */
+  public void setViewRequirement(LongConsumer requirement) {
+    viewRequirement = requirement;
+  }
+
+  /** Makes {@link #mayLackRevocations} true until the node's view has reached {@code index}. */
+  public void requireViewIndex(long index) {
+    viewRequirement.accept(index);
   }
 
   /** Returns whether tokens must wait. Call it before {@link #getTokenVerifier}. */

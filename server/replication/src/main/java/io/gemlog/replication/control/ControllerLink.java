@@ -120,7 +120,8 @@ public final class ControllerLink {
     this.node = node;
     this.views = views;
     this.clock = new ClusterClock(node.loop());
-    this.lease = new ViewLease(node.loop()::getNanoTime, views.getView());
+    this.lease =
+        new ViewLease(node.loop()::getNanoTime, node.loop()::getClockMillis, views.getView());
     this.handshake = Handshake.of(node);
     this.arbiter = new Arbiter(node);
     this.clusterFile = new ClusterFile(node);

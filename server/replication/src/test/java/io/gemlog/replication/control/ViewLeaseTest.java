@@ -10,8 +10,13 @@ import org.junit.jupiter.api.Test;
 
 final class ViewLeaseTest {
   private long nowSeconds;
+  private long suspendedSeconds;
   private final ClusterView view = new ClusterView();
-  private final ViewLease lease = new ViewLease(() -> TimeUnit.SECONDS.toNanos(nowSeconds), view);
+  private final ViewLease lease =
+      new ViewLease(
+          () -> TimeUnit.SECONDS.toNanos(nowSeconds),
+          () -> TimeUnit.SECONDS.toMillis(nowSeconds + suspendedSeconds),
+          view);
   private final ViewLease.PingQueue pings = lease.createPingQueue();
 
   @Test
@@ -58,6 +63,39 @@ final class ViewLeaseTest {
     assertThat(lease.isValid()).isFalse();
     advanceView(5);
     assertThat(lease.isValid()).isTrue();
+  }
+
+  @Test
+  void suspensionEndsTheLeaseUntilTheClocksAreReadAgain() {
+    exchangePing();
+    pings.recordPing();
+
+    suspendedSeconds = 5;
+
+    assertThat(lease.isValid()).isFalse();
+    pings.recordPong(0, true);
+    exchangePing();
+    assertThat(lease.isValid()).isFalse();
+    nowSeconds = 2;
+    exchangePing();
+    assertThat(lease.isValid()).isTrue();
+  }
+
+  @Test
+  void indexThatAPrimaryAnnouncesMustBeReached() {
+    exchangePing();
+
+    lease.requireIndex(5);
+
+    advanceView(4);
+    assertThat(lease.isValid()).isFalse();
+    advanceView(5);
+    assertThat(lease.isValid()).isTrue();
+  }
+
+  private void exchangePing() {
+    pings.recordPing();
+    pings.recordPong(0, true);
   }
 
   private void advanceView(long index) {

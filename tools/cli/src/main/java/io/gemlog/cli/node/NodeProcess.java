@@ -232,6 +232,7 @@ final class NodeProcess {
     }
     if (node instanceof DataServer server && credentials != null) {
       ClusterClock clock = server.getClock();
+      credentials.setViewRequirement(server::requireViewIndex);
       credentials.setTokenClock(clock::getLatestMillis);
       credentials.setClockConfirmed(false);
       runtime.scheduleRepeatedly(
