@@ -5,15 +5,25 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The epochs of a log's evicted producers: a hash table in its properties, with 1,024 buckets that
- * each keep their last 64 elements. An element takes about 14 bytes.
+ * The epochs of a log's evicted producers: a hash table in its properties, with 1,024 buckets. An
+ * element leaves by its age alone, so chosen ids cannot displace it. It takes about 18 bytes.
  */
 final class EpochFences {
   private static final String BUCKET_PREFIX = "fences/";
   private static final int BUCKET_COUNT = 1024;
   private static final int BUCKET_LENGTH = 64;
 
-  /** An element is this many base64 characters of a digest, followed by the epoch. */
+  /** Precedes the digest of a producer whose bucket was full. Random ids need none in practice. */
+  private static final String OVERFLOW_PREFIX = "fence/";
+
+  private static final String COUNT_KEY = "evictions";
+  private static final int EVICTIONS_PER_GENERATION = 1024;
+  private static final int MAX_AGE_GENERATIONS = 30;
+
+  /**
+   * An element is this many base64 characters of a digest, the epoch, and a colon with its
+   * generation. Releases before 0.4.0 stored no generation, which counts as 0.
+   */
   private static final int FINGERPRINT_LENGTH = 10;
 
   private static final String SEPARATOR = ",";
@@ -25,24 +35,43 @@ final class EpochFences {
     String digest = Producer.computeDigest("", key);
     for (String element : readBucket(properties, digest)) {
       if (hasFingerprint(element, digest)) {
-        long[] fields = ProducerState.parseFields(element.substring(FINGERPRINT_LENGTH));
-        return fields.length == 1 ? fields[0] : 0;
+        return getField(element, 0);
       }
     }
-    return 0;
+    return properties.getNumber(OVERFLOW_PREFIX + digest);
   }
 
   static void addFence(PropertyEditor properties, String key, long epoch) {
     if (epoch == 0) {
       return; // No epoch is lower.
     }
+    long evictionCount = properties.getNumber(COUNT_KEY) + 1;
+    properties.putValue(COUNT_KEY, Long.toString(evictionCount));
+    long generation = evictionCount / EVICTIONS_PER_GENERATION;
     String digest = Producer.computeDigest("", key);
     List<String> elements = readBucket(properties, digest);
-    elements.removeIf(element -> element.isEmpty() || hasFingerprint(element, digest));
-    elements.add(digest.substring(0, FINGERPRINT_LENGTH) + epoch);
-    List<String> retained =
-        elements.subList(Math.max(0, elements.size() - BUCKET_LENGTH), elements.size());
-    properties.putValue(getBucketKey(digest), String.join(SEPARATOR, retained));
+    elements.removeIf(
+        element ->
+            element.length() <= FINGERPRINT_LENGTH
+                || hasFingerprint(element, digest)
+                || getField(element, 1) < generation - MAX_AGE_GENERATIONS);
+    // A table of an earlier release may be full, and its elements have no known age.
+    if (elements.size() < BUCKET_LENGTH + countUndated(elements)) {
+      elements.add(digest.substring(0, FINGERPRINT_LENGTH) + epoch + ":" + generation);
+      properties.removeKey(OVERFLOW_PREFIX + digest);
+    } else {
+      properties.putValue(OVERFLOW_PREFIX + digest, Long.toString(epoch));
+    }
+    properties.putValue(getBucketKey(digest), String.join(SEPARATOR, elements));
+  }
+
+  private static long countUndated(List<String> elements) {
+    return elements.stream().filter(element -> element.indexOf(':') < 0).count();
+  }
+
+  private static long getField(String element, int index) {
+    long[] fields = ProducerState.parseFields(element.substring(FINGERPRINT_LENGTH));
+    return index < fields.length ? fields[index] : 0;
   }
 
   private static List<String> readBucket(PropertyEditor properties, String digest) {

@@ -17,7 +17,9 @@ import io.gemlog.protocol.producer.OrderVerdict.Cause;
 import io.gemlog.protocol.producer.Producer;
 import io.gemlog.protocol.shard.LogChange;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,39 @@ final class OrderRulesTest {
     assertThat(getVerdict("owner", 4, 0).cause()).isEqualTo(Cause.STALE_EPOCH);
     assertThat(getVerdict("owner", 4, 0).epoch()).isEqualTo(5);
     assertThat(append("owner", 6, 0, 0)).isNull();
+  }
+
+  @Test
+  void fenceOutlivesEvictionsFromItsOwnBucket() {
+    List<String> ids =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "chosen" + index)
+            .filter(id -> computeBucket(id) == 0)
+            .limit(200)
+            .toList();
+    ids.forEach(id -> append(id, 5, 0, 0));
+    registerProducers(MAX_IDLE_REGISTRATIONS + 29_800);
+
+    for (String id : ids) {
+      assertThat(getVerdict(id, 4, 0).cause()).isEqualTo(Cause.STALE_EPOCH);
+    }
+  }
+
+  @Test
+  void fenceOfRelease030KeepsItsMeaning() {
+    String element = computeDigest("old").substring(0, 10) + "5";
+    setProperties(Map.of("fences/" + computeBucket("old"), element));
+    registerProducers(MAX_IDLE_REGISTRATIONS + 5_000);
+
+    assertThat(getVerdict("old", 4, 0).epoch()).isEqualTo(5);
+  }
+
+  private static String computeDigest(String id) {
+    return Producer.computeDigest("", Producer.of("ann", id, 0, 0).key());
+  }
+
+  private static int computeBucket(String id) {
+    return Math.floorMod(computeDigest(id).hashCode(), 1024);
   }
 
   @Test
