@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,13 @@ final class HeldWrites {
   /** The held writes take at most this part of one client's credit, so their predecessors fit. */
   private static final int CREDIT_DIVISOR = 2;
 
+  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(16);
+  private static final int MAX_PAUSED_PRODUCERS = 256;
+
+  /** No write of a producer above {@code sequence} is held before {@code endNanos}. */
+  private record Pause(long sequence, long endNanos, long durationNanos) {}
+
   record HeldWrite(ClientSession session, Write write, long deadlineNanos) {}
 
   private record RequestKey(long clientId, long requestId) {}
@@ -37,6 +45,11 @@ final class HeldWrites {
       return new Position(
           write.name(), producer.key(), producer.epoch(), producer.sequence() + sequenceOffset);
     }
+
+    /** A collision only costs a retry. */
+    int hashProducer() {
+      return Objects.hash(name, producerKey, epoch);
+    }
   }
 
   private final ShardServices services;
@@ -45,6 +58,14 @@ final class HeldWrites {
   private final SequencedMap<RequestKey, HeldWrite> writesByRequest = new LinkedHashMap<>();
 
   private final Map<Position, Set<RequestKey>> requestsByPosition = new HashMap<>();
+
+  /**
+   * By the hash of the producer, oldest first. After a timeout, a predecessor may be waiting for
+   * the very connection that a held request occupies. See
+   * journal/held-appends-block-connections.md.
+   */
+  private final SequencedMap<Integer, Pause> pausesByProducer = new LinkedHashMap<>();
+
   private long heldBytes;
 
   HeldWrites(ShardServices services) {
@@ -60,11 +81,12 @@ final class HeldWrites {
         && writesByRequest.containsKey(new RequestKey(clientId, requestId));
   }
 
-  /** Returns false if there is no room for {@code write}. */
+  /** Returns false if there is no room for {@code write}, or its producer has a pause. */
   boolean tryHoldWrite(ClientSession session, Write write) {
     int bytes = WriteAdmission.estimateBytes(write);
-    if (heldBytes + bytes
-        > services.admission.getCreditBytes(/* congested= */ false) / CREDIT_DIVISOR) {
+    if (isPaused(Position.of(write, 0))
+        || heldBytes + bytes
+            > services.admission.getCreditBytes(/* congested= */ false) / CREDIT_DIVISOR) {
       return false;
     }
     RequestKey key = new RequestKey(session.getClientId(), write.requestId());
@@ -82,15 +104,49 @@ final class HeldWrites {
         writesByRequest.isEmpty() || applied.order().producer() == null
             ? null
             : requestsByPosition.get(Position.of(applied, 1));
-    return keys == null ? List.of() : List.copyOf(keys).stream().map(this::removeWrite).toList();
+    if (keys == null) {
+      return List.of();
+    }
+    pausesByProducer.remove(Position.of(applied, 0).hashProducer());
+    return List.copyOf(keys).stream().map(this::removeWrite).toList();
+  }
+
+  private boolean isPaused(Position position) {
+    Pause pause = pausesByProducer.get(position.hashProducer());
+    return pause != null
+        && position.sequence() > pause.sequence()
+        && services.loop.getNanoTime() < pause.endNanos();
+  }
+
+  /** Starts a pause after the timeout of {@code expired}, twice as long as the previous one. */
+  private void extendPause(Position expired) {
+    long nowNanos = services.loop.getNanoTime();
+    Pause previous = pausesByProducer.get(expired.hashProducer());
+    Pause next;
+    if (previous != null && nowNanos < previous.endNanos()) {
+      long sequence = Math.max(previous.sequence(), expired.sequence());
+      next = new Pause(sequence, previous.endNanos(), previous.durationNanos());
+    } else {
+      long durationNanos =
+          previous == null
+              ? MIN_PAUSE_NANOS
+              : Math.min(2 * previous.durationNanos(), MAX_PAUSE_NANOS);
+      next = new Pause(expired.sequence(), nowNanos + durationNanos, durationNanos);
+    }
+    pausesByProducer.putLast(expired.hashProducer(), next);
+    if (pausesByProducer.size() > MAX_PAUSED_PRODUCERS) {
+      pausesByProducer.pollFirstEntry();
+    }
   }
 
   /** Removes and returns the oldest write if its deadline is at most {@code nowNanos}. */
   @Nullable HeldWrite pollExpired(long nowNanos) {
     Map.Entry<RequestKey, HeldWrite> oldest = writesByRequest.firstEntry();
-    return oldest == null || oldest.getValue().deadlineNanos() > nowNanos
-        ? null
-        : removeWrite(oldest.getKey());
+    if (oldest == null || oldest.getValue().deadlineNanos() > nowNanos) {
+      return null;
+    }
+    extendPause(Position.of(oldest.getValue().write(), 0));
+    return removeWrite(oldest.getKey());
   }
 
   /**

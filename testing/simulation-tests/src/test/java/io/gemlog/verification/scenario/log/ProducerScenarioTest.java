@@ -18,6 +18,7 @@ import io.gemlog.protocol.producer.OrderVerdict;
 import io.gemlog.protocol.producer.OrderVerdict.Cause;
 import io.gemlog.protocol.producer.Producer;
 import io.gemlog.verification.scenario.ShardScenario;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -114,6 +115,21 @@ final class ProducerScenarioTest extends ShardScenario {
 
     assertThat(awaitVerdict(appendAs(client, 0, 1)).cause()).isEqualTo(Cause.STALE_EPOCH);
     assertEntries("a", "0.0", "1.0");
+  }
+
+  @Test
+  void laterSequencesAreNotHeldSoonAfterATimeout() {
+    awaitResult(appendAs(client, 0, 0));
+    awaitVerdict(appendAs(client, 0, 2));
+
+    var unheld = appendAs(client, 0, 3);
+    runFor(Duration.ofMillis(50));
+    assertThat(unheld).isCompletedExceptionally();
+
+    runFor(Duration.ofSeconds(1));
+    var appends =
+        IntStream.of(3, 2, 1).mapToObj(sequence -> appendAs(client, 0, sequence)).toList();
+    appends.forEach(this::awaitResult);
   }
 
   private static CompletableFuture<Acknowledgment> appendAs(
