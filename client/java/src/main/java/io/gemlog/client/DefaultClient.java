@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import static io.gemlog.protocol.Checks.checkArgument;
 import static io.gemlog.protocol.Checks.checkWellFormed;
+import static io.gemlog.protocol.Failures.unwrapFailure;
 import static io.gemlog.protocol.Limits.checkMinimum;
 import static java.util.Objects.requireNonNull;
 
@@ -29,7 +30,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Flow;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -168,12 +168,6 @@ final class DefaultClient implements BackupClient {
               }
             });
     return result;
-  }
-
-  private static Throwable unwrapFailure(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? failure.getCause()
-        : failure;
   }
 
   @Override
@@ -342,7 +336,7 @@ final class DefaultClient implements BackupClient {
 
   @Override
   public CompletableFuture<LogSlice> readLast(String log, int maxEntries) {
-    return rejectIfInvalid(() -> submitRead(log, ReadRange.ALL.withLast(maxEntries), maxEntries));
+    return read(log, ReadRange.ALL.withLast(maxEntries), maxEntries);
   }
 
   @Override

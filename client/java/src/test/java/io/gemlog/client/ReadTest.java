@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import static io.gemlog.client.ScriptedCluster.createTexts;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogProperties;
@@ -74,6 +75,16 @@ class ReadTest {
     var read = small.read("log", 1, 1000);
     assertRange(read, 1, 3);
     assertThat(read.join().isAtEnd()).isFalse();
+  }
+
+  @Test
+  void rejectsLastEntriesBeyondTheResultLimit() {
+    cluster.appendEntries("log", createTexts(1000));
+    GemlogClient small = cluster.createClient(builder -> builder.maxResultBytes(100));
+    var read = small.readLast("log", 50);
+    assertRange(small.readLast("log", 2), 999, 1000);
+    assertThat(read).isCompletedExceptionally();
+    assertThatThrownBy(read::join).hasMessageContaining("exceed maxResultBytes=100");
   }
 
   @Test
