@@ -350,6 +350,33 @@ test(
   TEST_TIMEOUT_MILLIS,
 );
 
+test(
+  "a live change feed ends when its server is cut off from its cluster",
+  async () => {
+    const [server] = await cluster.getServers();
+    const client = openClient(server.httpUrl);
+    const pages = client.followChanges("cut-feed/", { cursor: "now" });
+    await pages.next();
+    const errorMessages: unknown[] = [];
+    client.addStatusListener(({ error }) => errorMessages.push(error?.message));
+    await cluster.isolateServer(server, () =>
+      expect
+        // Below the shortest lifetime of a live read, which would end it too.
+        .poll(() => errorMessages.join(), { timeout: 25_000 })
+        .toContain("did not answer a request"),
+    );
+    await client.append("cut-feed/1", "later");
+    for await (const { changes } of pages) {
+      if (changes.length > 0) {
+        expect(changes).toMatchObject([{ log: "cut-feed/1" }]);
+        break;
+      }
+    }
+    await cluster.waitUntilHealthy();
+  },
+  TEST_TIMEOUT_MILLIS,
+);
+
 test.each(["SIGKILL", "SIGTERM"] as const)(
   "editors continue through %s and a restart of their server",
   async (signal) => {

@@ -37,6 +37,7 @@ public final class FeedApi {
   private final ClusterDiscovery discovery;
   private final ReaderLimit readerLimit;
   private final FeedMemory memory;
+  private final FeedProbe probe;
   private final long operationTimeoutNanos;
   private final long sseLifetimeNanos;
 
@@ -50,6 +51,7 @@ public final class FeedApi {
     this.loop = loop;
     this.discovery = new ClusterDiscovery(client, loop);
     this.readerLimit = readerLimit;
+    this.probe = new FeedProbe(client, loop);
     this.memory = new FeedMemory(pageMemory, settings);
     this.operationTimeoutNanos = settings.get(HttpSettings.OPERATION_TIMEOUT);
     this.sseLifetimeNanos = settings.get(HttpSettings.SSE_LIFETIME);
@@ -72,7 +74,7 @@ public final class FeedApi {
           if (!exchange.isConnected()) {
             exchange.discardBody();
           } else if (live) {
-            new FeedEventStream(client, exchange, request, memory, readerLimit)
+            new FeedEventStream(client, exchange, request, memory, readerLimit, probe)
                 .start(
                     operationTimeoutNanos, EventStream.drawLifetimeNanos(loop, sseLifetimeNanos));
           } else {

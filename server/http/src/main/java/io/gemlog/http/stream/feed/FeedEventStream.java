@@ -40,6 +40,7 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
   private final Exchange exchange;
   private final FeedRequest request;
   private final ReaderLimit readerLimit;
+  private final FeedProbe probe;
   private final FeedMemory.Reservation reservation;
   private Flow.@Nullable Subscription subscription;
   private @Nullable Future<?> checkTimer;
@@ -54,11 +55,13 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
       Exchange exchange,
       FeedRequest request,
       FeedMemory memory,
-      ReaderLimit readerLimit) {
+      ReaderLimit readerLimit,
+      FeedProbe probe) {
     this.client = client;
     this.exchange = exchange;
     this.request = request;
     this.readerLimit = readerLimit;
+    this.probe = probe;
     this.reservation = memory.reserveSmallPage(client, request);
     try {
       readerLimit.admitReader();
@@ -118,6 +121,7 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
     exchange.checkCapacity(event); // A refusal of the first page still has a status.
     if (!started) {
       started = true;
+      probe.addStream(this);
       exchange.startStreaming(EventStream.createEventHeaders(exchange));
     }
     sending = true;
@@ -174,7 +178,7 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
     endResponse();
   }
 
-  private void endResponse() {
+  void endResponse() {
     overdue = true;
     if (!started) {
       onError(HttpError.ofUnavailable("a shard has not answered the change feed in time"));
@@ -187,6 +191,7 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
   private void release() {
     if (!released) {
       released = true;
+      probe.removeStream(this);
       reservation.release();
       readerLimit.releaseReader();
       requireNonNull(checkTimer).cancel(false);
