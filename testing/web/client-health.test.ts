@@ -115,3 +115,52 @@ test("a viewer of an active log pings every 750 ms, and notices a pause within a
   await vi.advanceTimersByTimeAsync(1000);
   expect(connection.isOpen()).toBe(false);
 });
+
+function reconnectWithLongTimeouts(): void {
+  connection.close("the server has failed repeatedly");
+  socket = new FakeSocket();
+  connection = new Connection("fake", socket as unknown as WebSocket, 16);
+  socket.emitMessage(MessageKind.Hello);
+  socket.deliverParts(0);
+}
+
+/** Answers pings and accepts bodies for that long, and answers no request. */
+async function withholdResponses(millis: number): Promise<void> {
+  for (let elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 10) {
+    socket.deliverParts(Infinity);
+    await vi.advanceTimersByTimeAsync(10);
+  }
+}
+
+test("lengthened timeouts return to normal while the server answers in time", async () => {
+  reconnectWithLongTimeouts();
+  await saveContinuously(300);
+  sendSave();
+  await withholdResponses(1200);
+  expect(connection.isOpen()).toBe(false);
+});
+
+test("lengthened timeouts stay while the server needs them", async () => {
+  reconnectWithLongTimeouts();
+  for (let count = 0; count < 3; count++) {
+    const requestId = sendSave();
+    await withholdResponses(10_000);
+    expect(connection.isOpen()).toBe(true);
+    socket.emitMessage(MessageKind.End, requestId, { ":status": "200" });
+  }
+});
+
+test("a request with reports of progress has no timeout, and hides no other", async () => {
+  const requestId = sendSave();
+  const reportProgress = async (count: number) => {
+    for (let index = 0; index < count; index++) {
+      await withholdResponses(200);
+      socket.emitMessage(MessageKind.Heartbeat, requestId);
+    }
+  };
+  await reportProgress(50);
+  expect(connection.isOpen()).toBe(true);
+  sendSave();
+  await reportProgress(7);
+  expect(connection.isOpen()).toBe(false);
+});

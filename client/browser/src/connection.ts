@@ -288,6 +288,14 @@ export class Connection implements MonitoredConnection {
         }
         return this.sendWindow.handlePong();
       case MessageKind.Heartbeat:
+        // With a request's id, it reports progress. The wait for that request starts again.
+        if (this.unansweredIds.has(message.requestId)) {
+          if (message.requestId === this.findOldestUnansweredId()) {
+            this.monitor.restartResponseTimeout();
+          }
+          this.unansweredIds.delete(message.requestId);
+          this.unansweredIds.add(message.requestId);
+        }
         return;
       case MessageKind.Suspicion:
         return void this.testWatchedServer();

@@ -20,6 +20,8 @@ const IDLE_SILENT_TICKS_BEFORE_PING = 19;
 const PING_TIMEOUT_MILLIS = 200;
 const RESPONSE_TIMEOUT_MILLIS = 750;
 const MAX_ROUND_TRIP_MILLIS = 1000;
+/** Lengthened timeouts halve after this long without a late answer. */
+const RECOVERY_INTERVAL_MILLIS = 2000;
 /** About one packet, whose transfer {@link PING_TIMEOUT_MILLIS} includes. */
 const PACKET_BYTES = 1400;
 
@@ -41,10 +43,12 @@ export class HealthMonitor {
   private oldestRequestTickCount = 0;
   /** When a pong first proved that the server has that request. */
   private oldestReceivedMillis?: number;
+  /** Since when no answer has been late, and `timeoutFactor` has not changed. */
+  private punctualSinceMillis = this.createdMillis;
 
   constructor(
     private readonly connection: MonitoredConnection,
-    private readonly timeoutFactor: number,
+    private timeoutFactor: number,
   ) {}
 
   /** The duration of the handshake stands for the round trip until the first pong. */
@@ -121,6 +125,7 @@ export class HealthMonitor {
   private handleTick(): void {
     this.silentTickCount++;
     this.trackOldestRequest();
+    this.shortenTimeouts();
     if (this.awaitingPong) {
       const silentMillis = this.silentTickCount * TICK_MILLIS;
       const transferMillis =
@@ -141,6 +146,28 @@ export class HealthMonitor {
       this.sendPing();
     }
     this.scheduleTick();
+  }
+
+  /** An answer counts as late at half of its normal timeout, so a wait never shortens its own limit. */
+  private shortenTimeouts(): void {
+    const nowMillis = performance.now();
+    const pingMillis = this.awaitingPong
+      ? this.silentTickCount * TICK_MILLIS
+      : 0;
+    const requestMillis = nowMillis - (this.oldestReceivedMillis ?? nowMillis);
+    const roundTripMillis = this.getRoundTripMillis();
+    if (
+      pingMillis > PING_TIMEOUT_MILLIS / 2 + roundTripMillis ||
+      requestMillis > RESPONSE_TIMEOUT_MILLIS / 2 + roundTripMillis
+    ) {
+      this.punctualSinceMillis = nowMillis;
+    } else if (
+      nowMillis - this.punctualSinceMillis >=
+      RECOVERY_INTERVAL_MILLIS
+    ) {
+      this.punctualSinceMillis = nowMillis;
+      this.timeoutFactor = Math.max(1, this.timeoutFactor / 2);
+    }
   }
 
   private trackOldestRequest(): void {

@@ -311,6 +311,9 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
         });
   }
 
+  /** Tells the client of a WebSocket that the request is in progress. */
+  public void reportProgress() {}
+
   /** Runs {@code task} after {@code delayNanos}, unless the returned future is cancelled. */
   public Future<?> schedule(long delayNanos, Runnable task) {
     return channel.eventLoop().schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);

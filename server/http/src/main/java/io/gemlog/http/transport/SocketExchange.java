@@ -116,6 +116,13 @@ final class SocketExchange extends Exchange {
   }
 
   @Override
+  public void reportProgress() {
+    if (open && channel.isWritable()) {
+      connection.output.writeControl(Kind.HEARTBEAT, requestId);
+    }
+  }
+
+  @Override
   void writeContinue() {
     throw new IllegalStateException("a request on a WebSocket has no interim response");
   }
