@@ -143,6 +143,28 @@ test("a retried fence returns its epoch, and does not fence a later owner", asyn
   await client.append("fence", "b", { writerEpoch: laterEpoch });
 });
 
+test("a retried setQuota does not replace a later one", async () => {
+  const getMaxLogs = async () =>
+    (await client.tenants.getUsage("quota/")).limits.maxLogs;
+  await client.tenants.setQuota("quota/", { maxLogs: 9 });
+  await runWithLostResponse(
+    (writer) => writer.tenants.setQuota("quota/", { maxLogs: 1 }),
+    async () => (await getMaxLogs()) === 1,
+    () => client.tenants.setQuota("quota/", { maxLogs: 2 }),
+  );
+  expect(await getMaxLogs()).toBe(2);
+});
+
+test("a retried deletePrefix spares the logs that were created after its deletion", async () => {
+  await client.append("tenant/old", "a");
+  await runWithLostResponse(
+    (writer) => writer.tenants.deletePrefix("tenant/"),
+    async () => !(await logExists("tenant/old")),
+    () => pollValue(() => client.append("tenant/new", "b")).toBeDefined(),
+  );
+  expect(await client.list("tenant/")).toEqual(["tenant/new"]);
+});
+
 test("a late fork does not recreate its deleted copy after a trim of the source", async () => {
   await client.append("chat", "a");
   const deliverAttempt = await runWithLateAttempt((writer) =>

@@ -7,13 +7,7 @@ import {
 } from "./conditional-write.js";
 import type { Connection } from "./connection.js";
 import { Connector } from "./connector.js";
-import {
-  checkInteger,
-  hasCode,
-  RejectedError,
-  toError,
-  type RejectionCode,
-} from "./errors.js";
+import { checkInteger, hasCode, RejectedError, toError } from "./errors.js";
 import {
   checkCursor,
   encodeName,
@@ -108,8 +102,7 @@ export class GemlogClient {
   /** Revocations, quotas, usage and the deletion of prefixes. */
   readonly tenants = new TenantAdmin({
     sendRead: (request, options) => this.sendRead(request, options),
-    sendWrite: (request, options, successCodes) =>
-      this.sendWrite(request, options, successCodes),
+    sendWrite: (request, options) => this.sendWrite(request, options),
     sendConditionalWrite: (write, options) =>
       this.sendConditionalWrite(write, options),
   });
@@ -509,16 +502,14 @@ export class GemlogClient {
     return this.requests.runOperation(
       (signal) => sendConditionalWrite(this.requester, write, signal),
       options?.signal,
-      write.sizeBytes,
     );
   }
 
-  /** Sends a request that is safe to repeat. It returns undefined for one of `successCodes`. */
+  /** Sends a request that is safe to repeat. */
   private async sendWrite(
     request: HttpRequest,
     options?: RequestOptions,
-    successCodes: RejectionCode[] = [],
-  ): Promise<HttpResponse | undefined> {
+  ): Promise<HttpResponse> {
     const attempts = new Attempts();
     try {
       return await this.requests.runOperation(
@@ -529,13 +520,9 @@ export class GemlogClient {
             attempts,
           }),
         options?.signal,
-        request.body?.length,
       );
     } catch (error) {
-      if (!hasCode(error, ...successCodes)) {
-        throw attempts.getOutcome(toError(error));
-      }
-      return undefined;
+      throw attempts.getOutcome(toError(error));
     }
   }
 

@@ -1,5 +1,5 @@
 import type { ConditionalWrite } from "./conditional-write.js";
-import { checkInteger, type RejectionCode } from "./errors.js";
+import { checkInteger } from "./errors.js";
 import { encodeName, type HttpRequest, type HttpResponse } from "./http-api.js";
 import { decodeText } from "./messages.js";
 import { checkOptions } from "./options.js";
@@ -16,11 +16,7 @@ type Options = Pick<RequestOptions, "signal">;
 /** Sends a request that is safe to repeat, until a retry would not change its outcome. */
 export interface TenantTransport {
   sendRead(request: HttpRequest, options?: Options): Promise<HttpResponse>;
-  sendWrite(
-    request: HttpRequest,
-    options?: Options,
-    successCodes?: RejectionCode[],
-  ): Promise<HttpResponse | undefined>;
+  sendWrite(request: HttpRequest, options?: Options): Promise<HttpResponse>;
   sendConditionalWrite(
     write: ConditionalWrite,
     options?: Options,
@@ -91,15 +87,16 @@ export class TenantAdmin {
     checkOptions("deletePrefix", options, ["signal"]);
     const target = formatTarget("deletion", prefix);
     const getStatus = () => this.readJson<DeletionStatus>(target, options);
-    let response: HttpResponse | undefined;
-    while (!response) {
-      const { version } = await getStatus();
-      response = await this.transport.sendWrite(
-        { method: "POST", target: `${target}&version=${version}` },
-        options,
-        ["version-changed"],
-      );
-    }
+    const response = await this.transport.sendConditionalWrite(
+      {
+        versionRequest: { method: "GET", target },
+        createRequest: (status) => ({
+          method: "POST",
+          target: `${target}&version=${parseJson<DeletionStatus>(status).version}`,
+        }),
+      },
+      options,
+    );
     while (response.status === 202 && (await getStatus()).running) {
       await sleep(
         POLL_INTERVAL_MILLIS,
@@ -117,8 +114,8 @@ export class TenantAdmin {
   }
 }
 
-function parseJson<T>(response?: HttpResponse): T {
-  return JSON.parse(decodeText(response!.body)) as T;
+function parseJson<T>(response: HttpResponse): T {
+  return JSON.parse(decodeText(response.body)) as T;
 }
 
 function formatTarget(resource: string, prefix: string): string {

@@ -49,10 +49,24 @@ public final class TenantAdmin {
 
   private final AdminClient admin;
   private final Duration timeout;
+  private final long changeId;
 
   TenantAdmin(AdminClient admin, Duration timeout) {
+    this(admin, timeout, ChangeRules.NO_ID);
+  }
+
+  private TenantAdmin(AdminClient admin, Duration timeout, long changeId) {
     this.admin = admin;
     this.timeout = timeout;
+    this.changeId = changeId;
+  }
+
+  /**
+   * Returns a view for one attempt of a {@link #setQuota} or {@link #startDeletion} that its caller
+   * may repeat with the same random {@code id} and {@code expectedIndex}. It applies once.
+   */
+  public TenantAdmin withChangeId(long id) {
+    return new TenantAdmin(admin, timeout, id);
   }
 
   /**
@@ -294,29 +308,33 @@ public final class TenantAdmin {
 
   private static void changeRules(
       AdminOperation<?> operation, TenantCommand command, Consumer<RulesChanged> next) {
-    operation.callLeader(new ChangeRules(command), reply -> next.accept((RulesChanged) reply));
+    operation.callLeader(
+        new ChangeRules(command, ChangeRules.NO_ID), reply -> next.accept((RulesChanged) reply));
   }
 
   /**
    * Runs the compare-and-set once for {@code expectedIndex}. Without one, it repeats it for the
    * leader's latest view index until it applies.
    */
-  private static void changePrefix(
+  private void changePrefix(
       AdminOperation<?> operation,
       String prefix,
       @Nullable Long expectedIndex,
       LongFunction<TenantCommand> createCommand,
       Consumer<RulesChanged> next) {
     if (expectedIndex != null) {
-      changeRules(operation, createCommand.apply(expectedIndex), next);
+      // An old index of the caller's is merely outdated, unless the caller repeats this change.
+      boolean needsReceipt = changeId != ChangeRules.NO_ID;
+      changeOnce(operation, createCommand.apply(expectedIndex), needsReceipt, next);
       return;
     }
     operation.callLeader(
         new GetPrefixStatus(prefix),
         status ->
-            changeRules(
+            changeOnce(
                 operation,
                 createCommand.apply(((PrefixStatus) status).viewIndex()),
+                /* needsReceipt= */ true,
                 reply -> {
                   if (reply.applied()) {
                     next.accept(reply);
@@ -324,6 +342,29 @@ public final class TenantAdmin {
                     changePrefix(operation, prefix, /* expectedIndex= */ null, createCommand, next);
                   }
                 }));
+  }
+
+  /** With {@code needsReceipt}, it fails as unknown if an earlier attempt may have been applied. */
+  private void changeOnce(
+      AdminOperation<?> operation,
+      TenantCommand command,
+      boolean needsReceipt,
+      Consumer<RulesChanged> next) {
+    long id = changeId == ChangeRules.NO_ID ? operation.getLoop().getRandom().nextLong() : changeId;
+    operation.callLeader(
+        new ChangeRules(command, id),
+        reply -> {
+          RulesChanged changed = (RulesChanged) reply;
+          if (needsReceipt && !changed.applied() && !changed.text().isEmpty()) {
+            operation.future.completeExceptionally(
+                new AdminException(
+                    "the change may have been made: " + changed.text(),
+                    /* timeout= */ false,
+                    /* outcomeUnknown= */ true));
+          } else {
+            next.accept(changed);
+          }
+        });
   }
 
   private static void pollStatus(

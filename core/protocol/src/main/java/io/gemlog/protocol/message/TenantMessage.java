@@ -16,15 +16,25 @@ import org.jspecify.annotations.Nullable;
  * its reply.
  */
 public sealed interface TenantMessage extends Message {
-  /** Asks the leader for a change. {@link RulesChanged} answers. */
-  record ChangeRules(TenantCommand command) implements TenantMessage {
+  /**
+   * Asks the leader for a change. {@link RulesChanged} answers.
+   *
+   * @param changeId equal in each attempt, so that the command is applied once. It needs version 4
+   */
+  record ChangeRules(TenantCommand command, long changeId) implements TenantMessage {
+    public static final long NO_ID = 0;
+
     @Override
     public void writeTo(ByteWriter writer) {
       command.writeTo(writer);
+      if (writer.getVersion() >= 4) {
+        writer.writeLong(changeId);
+      }
     }
 
     static ChangeRules readFrom(ByteReader reader) {
-      return new ChangeRules(TenantCommand.readFrom(reader));
+      return new ChangeRules(
+          TenantCommand.readFrom(reader), reader.getVersion() >= 4 ? reader.readLong() : NO_ID);
     }
   }
 
@@ -33,6 +43,7 @@ public sealed interface TenantMessage extends Message {
    *
    * @param applied false if its {@code expectedIndex} was outdated
    * @param viewIndex a view of this index has the change
+   * @param text if it is not applied, empty unless an earlier attempt may have been
    */
   record RulesChanged(boolean applied, long viewIndex, String text) implements TenantMessage {
     @Override

@@ -42,6 +42,7 @@ public final class ClusterState {
   private final ClusterView view;
   private final DetailsTable<ServerDetails> servers;
   private final DetailsTable<ShardDetails> shards;
+  private final ChangeReceipts changeReceipts;
 
   /** The latest boot id of each controller, by its number; in a draft, only its own. */
   private final SortedMap<Integer, Long> bootIds = new TreeMap<>();
@@ -70,6 +71,7 @@ public final class ClusterState {
     shards =
         new DetailsTable<>(
             ShardDetails::writeTo, ShardDetails::readFrom, base == null ? null : base.shards);
+    changeReceipts = new ChangeReceipts(base == null ? null : base.changeReceipts);
   }
 
   /** Returns the state with which a cluster starts. */
@@ -160,6 +162,10 @@ public final class ClusterState {
       ShardConfiguration previous = view.getShard(map.getAncestor(next.shard(), count));
       target.recordChange(previous.copyToChild(next.shard()), next, delta.shardCount());
     }
+  }
+
+  ChangeReceipts getChangeReceipts() {
+    return changeReceipts;
   }
 
   ShardDetails getShardDetails(int shard) {
@@ -303,6 +309,7 @@ public final class ClusterState {
             adopted.splitParents(),
             adopted.ruleBuckets()));
     next.history.addAll(history);
+    next.changeReceipts.forgetThrough(index - 1);
     next.archive.copyFrom(archive);
     archiveRecoveries(next.archive, adopted);
     next.timestampMillis = clockMillis;
@@ -361,6 +368,7 @@ public final class ClusterState {
     shards.writeChanges(writer);
     writer.writeList(history, Reconfiguration::writeTo);
     writeBootIds(writer);
+    changeReceipts.writeTo(writer);
   }
 
   void applyDecision(ByteReader reader) {
@@ -376,6 +384,7 @@ public final class ClusterState {
     shards.applyChanges(reader);
     reader.readList(Reconfiguration::readFrom).forEach(this::addToHistory);
     readBootIds(reader);
+    changeReceipts.readFrom(reader);
     reader.checkEnd();
   }
 
@@ -390,6 +399,7 @@ public final class ClusterState {
         .writeList(history, Reconfiguration::writeTo);
     archive.writeTo(writer);
     writeBootIds(writer);
+    changeReceipts.writeTo(writer);
   }
 
   private void writeBootIds(ByteWriter writer) {
@@ -419,6 +429,7 @@ public final class ClusterState {
       state.archive.readFrom(reader);
     }
     state.readBootIds(reader);
+    state.changeReceipts.readFrom(reader);
     return state;
   }
 }

@@ -92,7 +92,8 @@ final class Rules {
     return switch (message) {
       case RaiseFloors request -> ShardRules.raiseFloors(state, request);
       case SetDrainState request -> OperatorRules.setDrainState(state, request);
-      case ChangeRules request -> new TenantCommands(state).applyCommand(request.command());
+      case ChangeRules request ->
+          state.getChangeReceipts().applyOnce(request, new TenantCommands(state)::applyCommand);
       case ConfirmTime request -> TimeRules.confirmTime(state, request.timeMillis());
       case DeclareLost request -> OperatorRules.declareLost(state, request.server());
       case AcceptLoss request -> OperatorRules.acceptLoss(state, request);

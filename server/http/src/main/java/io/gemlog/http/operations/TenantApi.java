@@ -7,12 +7,14 @@ import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED
 import io.gemlog.client.admin.AdminException;
 import io.gemlog.client.admin.RuleChange;
 import io.gemlog.client.admin.TenantAdmin;
+import io.gemlog.http.stream.WriteIds;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.Route;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.tenant.QuotaLimits;
 import io.gemlog.runtime.security.Operation;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.ConcurrentModificationException;
 import java.util.List;
@@ -114,7 +116,12 @@ public final class TenantApi {
       throw HttpError.ofInvalid("a quota needs maxLogs, maxBytes or bytesPerSecond");
     }
     Long version = findNumber(exchange, "version");
-    runChange(exchange, () -> tenants.setQuota(prefix, limits, version));
+    runChange(exchange, () -> bindTenants(exchange).setQuota(prefix, limits, version));
+  }
+
+  private TenantAdmin bindTenants(Exchange exchange) {
+    Long changeId = WriteIds.findChangeId(exchange);
+    return changeId == null ? tenants : tenants.withChangeId(changeId);
   }
 
   private void runChange(Exchange exchange, Supplier<CompletableFuture<RuleChange>> change) {
@@ -166,7 +173,7 @@ public final class TenantApi {
         exchange,
         deletionPermits,
         () ->
-            tenants
+            bindTenants(exchange)
                 .startDeletion(prefix, version)
                 .thenCompose(
                     reply ->
@@ -207,6 +214,9 @@ public final class TenantApi {
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
     String message = String.valueOf(cause.getMessage());
     return switch (cause) {
+      case AdminException refusal when refusal.isOutcomeUnknown() && !refusal.isTimeout() ->
+          new HttpError(HttpResponseStatus.CONFLICT, "stale-write-id", message)
+              .withUnknownOutcome();
       case AdminException refusal when refusal.isOutcomeUnknown() ->
           HttpError.ofUnknownOutcome(message);
       case AdminException refusal when refusal.isTimeout() -> HttpError.ofUnavailable(message);

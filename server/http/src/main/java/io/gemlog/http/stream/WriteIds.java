@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Relays the {@link WriteId} of a request to the primary. See journal/write-ids.md. */
-final class WriteIds {
+public final class WriteIds {
   private static final AsciiString WRITE_ID = AsciiString.cached("gemlog-write-id");
   private static final AsciiString WRITE_RESULT = AsciiString.cached("gemlog-write-result");
   private static final Pattern HEADER =
@@ -29,6 +29,12 @@ final class WriteIds {
   private static final Pattern BROWSER_PRODUCER_ID = Pattern.compile("[A-Za-z0-9+/]{20}");
 
   private WriteIds() {}
+
+  /** Returns the id of a change that the controllers decide, which is the whole header, or null. */
+  public static @Nullable Long findChangeId(Exchange exchange) {
+    String header = exchange.findHeader(WRITE_ID);
+    return header == null ? null : computeWriterId(exchange, header);
+  }
 
   /** Returns a view of {@code client} whose writes to {@code log} have the request's id, if any. */
   static GemlogClient bindClient(

@@ -118,7 +118,7 @@ public final class HttpError extends RuntimeException {
     };
   }
 
-  private HttpError withUnknownOutcome() {
+  public HttpError withUnknownOutcome() {
     outcome = "unknown";
     return this;
   }
