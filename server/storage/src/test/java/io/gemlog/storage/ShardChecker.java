@@ -357,8 +357,22 @@ final class ShardChecker {
         .isEqualTo(encodeList(expected, StoredChange::writeTo));
   }
 
-  /** Permits {@code actual} to be a tombstone only in place of an obsolete property update. */
+  /** Permits {@code actual} to be a tombstone only in place of an obsolete append. */
   private StoredChange replaceWithTombstone(StoredChange original, @Nullable LogChange actual) {
+    if (original.change() instanceof LogChange.Append append
+        && append.propertyUpdates().isEmpty()
+        && actual instanceof LogChange.Append stored
+        && stored.timestampMillis() == LogChange.Append.ERASED_UPDATES_TIMESTAMP + 1
+        && model.isObsolete(original, decidedSequence)) {
+      return new StoredChange(
+          original.sequence(),
+          new LogChange.Append(
+              append.name(),
+              append.getLastEntryNumber() + 1,
+              stored.timestampMillis(),
+              EntryBatch.EMPTY,
+              LogProperties.EMPTY));
+    }
     return original.change() instanceof LogChange.Append append
             && !append.propertyUpdates().isEmpty()
             && actual instanceof LogChange.Append stored

@@ -61,7 +61,7 @@ record RunMerge(
             @Override
             public void addChange(EncodedChange change) throws IOException {
               if (resets.isObsolete(change.key(), change.entryCount() > 0)) {
-                tombstones.addObsoleteChange(change);
+                tombstones.addObsoleteChange(change, resets.precedesRetainedEntries(change.key()));
               } else {
                 tombstones.writeTombstones();
                 writer.addChange(resets.removeTrimmedEntries(change));

@@ -60,6 +60,14 @@ public final class ResetTable {
     return reset != null && key.lastEntryNumber() < reset.firstEntryNumber();
   }
 
+  /** Returns whether the log exists, and its retained entries directly follow {@code key}. */
+  public boolean precedesRetainedEntries(StoreKey key) {
+    LogReset reset = findReset(key.name());
+    return reset != null
+        && reset.keepsLog()
+        && key.lastEntryNumber() + 1 == reset.firstEntryNumber();
+  }
+
   /** Returns how many of the first entries of {@code change} a later reset has removed. */
   public int countTrimmedEntries(EncodedChange change) {
     LogReset reset = findReset(change.key().name());

@@ -198,6 +198,26 @@ final class LogIdentityScenarioTest extends DiskExchangeScenario {
     assertFails(client.verifyCursor(LOG, cursors.getFirst()), TrimmedException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cursorAtErasedTrimIsVerifiedAfterRestart(boolean lostByRollback) {
+    var oldDisks = nodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    LogCursor cursor = append("b").cursor();
+    var newDisks = nodes.stream().map(node -> node.getDisk().takeSnapshot()).toList();
+    restartOnDisks(nodes, lostByRollback ? oldDisks : newDisks);
+    GemlogClient restarted = createCaller(cluster.getServerAddresses()).client();
+    awaitResult(restarted.append(LOG, encode("c")));
+    awaitResult(restarted.append(LOG, encode("d")));
+    awaitResult(restarted.trim(LOG, 3));
+    eraseTrimmedEntries(primary, backup1, backup2);
+
+    if (lostByRollback) {
+      assertHistoryChanged(restarted.verifyCursor(LOG, cursor));
+    } else {
+      assertThat(awaitResult(restarted.verifyCursor(LOG, cursor)).entryNumber()).isEqualTo(2);
+    }
+  }
+
   private void eraseTrimmedEntries(ClusterNode... servers) {
     List<Integer> serverIds = Stream.of(servers).map(ClusterNode::getId).toList();
     awaitResult(cluster.getAdmin().eraseRemovedData(serverIds, ofSeconds(30)));
