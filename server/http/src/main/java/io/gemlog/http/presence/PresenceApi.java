@@ -1,6 +1,7 @@
 package io.gemlog.http.presence;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.http.stream.ReaderLimit;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.HttpSettings;
@@ -31,6 +32,7 @@ public final class PresenceApi {
   final GemlogClient client;
   final EventLoop loop;
   final PresenceMemory memory;
+  final ReaderLimit readerLimit;
   private final long logMarkerNanos;
   private final Map<String, SharedRoom> roomsByName = new HashMap<>();
 
@@ -39,10 +41,15 @@ public final class PresenceApi {
 
   /** {@code client} must run on {@code loop}. */
   public PresenceApi(
-      GemlogClient client, EventLoop loop, Settings settings, PresenceMemory memory) {
+      GemlogClient client,
+      EventLoop loop,
+      Settings settings,
+      PresenceMemory memory,
+      ReaderLimit readerLimit) {
     this.client = client;
     this.loop = loop;
     this.memory = memory;
+    this.readerLimit = readerLimit;
     // A provider makes at least one read in each lifetime of a live read.
     this.logMarkerNanos = settings.get(HttpSettings.SSE_LIFETIME) + AWARENESS_TIMEOUT_NANOS;
     loop.execute(() -> loop.scheduleRepeatedly(SWEEP_INTERVAL_NANOS, this::removeExpiredStates));
@@ -59,12 +66,15 @@ public final class PresenceApi {
     long secret = Long.parseUnsignedLong(getHeader(exchange, SECRET, SECRET_PATTERN), 16);
     long epoch = Long.parseLong(getHeader(exchange, EPOCH, EPOCH_PATTERN));
     byte[] value = PresenceTab.parseValue(exchange.getBody());
-    SharedRoom room = findOrOpenRoom(log);
     exchange.startStreaming(exchange.createHeaders());
+    if (!readerLimit.tryAdmitReader()) {
+      refuseRequest(exchange, readerLimit.describeRefusal());
+      return;
+    }
+    SharedRoom room = findOrOpenRoom(log);
     if (room == null) {
-      // A status of 503 would make the client move its edits to another server.
-      exchange.sendChunk(
-          PresenceChunks.encodeRefusal(memory.describeRefusal()), exchange::endStreaming);
+      readerLimit.releaseReader();
+      refuseRequest(exchange, memory.describeRefusal());
       return;
     }
     if (exchange.getAuthorization().findSubject() != null) {
@@ -73,6 +83,11 @@ public final class PresenceApi {
     PresenceTab tab = new PresenceTab(room, exchange, secret, epoch, value);
     room.addTab(tab);
     tab.start();
+  }
+
+  /** A status of 503 would make the client move its edits to another server. */
+  private static void refuseRequest(Exchange exchange, String message) {
+    exchange.sendChunk(PresenceChunks.encodeRefusal(message), exchange::endStreaming);
   }
 
   /** Tells the providers that use presence to exchange their states through {@code log} too. */

@@ -41,6 +41,7 @@ final class SharedRoom implements Presence.Listener, Presence.DelegateListener {
     this.presence = owner.client.presence(name, this);
   }
 
+  /** {@code tab} must count as a live reader, which {@link #removeTab} releases. */
   void addTab(PresenceTab tab) {
     tabs.add(tab);
     if (listed) {
@@ -50,6 +51,7 @@ final class SharedRoom implements Presence.Listener, Presence.DelegateListener {
 
   void removeTab(PresenceTab tab) {
     tabs.remove(tab);
+    owner.readerLimit.releaseReader();
     broadcast.removeWatcher(tab);
     closeIfUnused();
   }

@@ -8,7 +8,10 @@ import io.gemlog.runtime.Settings;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.Semaphore;
 
-/** Counts the live readers of a server over all of its event loops. Any thread may call it. */
+/**
+ * Counts the requests that stay open while idle, over all event loops of a server: live reads and
+ * presence. The remaining streams are left to writes. Any thread may call it.
+ */
 public final class ReaderLimit {
   private final int maxReaders;
   private final Semaphore permits;
@@ -20,13 +23,18 @@ public final class ReaderLimit {
 
   /** Counts one more until {@link #releaseReader}, or throws {@link HttpError}. */
   public void admitReader() {
-    if (!permits.tryAcquire()) {
-      throw new HttpError(
-              TOO_MANY_REQUESTS,
-              "too-many-readers",
-              "live readers=" + (maxReaders + 1L) + " exceeds http-max-live-readers=" + maxReaders)
+    if (!tryAdmitReader()) {
+      throw new HttpError(TOO_MANY_REQUESTS, "too-many-readers", describeRefusal())
           .withHeader(HttpHeaderNames.RETRY_AFTER, 1);
     }
+  }
+
+  public boolean tryAdmitReader() {
+    return permits.tryAcquire();
+  }
+
+  public String describeRefusal() {
+    return "live readers=" + (maxReaders + 1L) + " exceeds http-max-live-readers=" + maxReaders;
   }
 
   public void releaseReader() {

@@ -118,7 +118,7 @@ public final class StreamApi {
     this.serverId = settings.get(NodeSettings.ID);
     this.discovery = new ClusterDiscovery(client, loop);
     this.liveReaders = new LiveReaders(client, loop, readerLimit, memory);
-    this.presence = new PresenceApi(client, loop, settings, presenceMemory);
+    this.presence = new PresenceApi(client, loop, settings, presenceMemory, readerLimit);
     this.feed = new FeedApi(bulkClient, loop, settings, readerLimit, memory);
     this.yjsRequests = new YjsRequests(settings.get(HttpSettings.YJS_PREFIXES), presence);
     this.listedPages = new PageFetcher(operationTimeoutNanos);
@@ -335,9 +335,7 @@ public final class StreamApi {
   private void trimLog(Exchange exchange) {
     checkMethod(exchange, HttpMethod.POST);
     RangeParameters.checkSupported(exchange, "before");
-    String name = exchange.getPath().substring(TRIM_PREFIX.length());
-    exchange.getAuthorization().checkLog(Operation.MANAGE, name);
-    String log = YjsRequests.getAddressedLog(exchange, name);
+    String log = getAuthorizedLog(exchange, TRIM_PREFIX, Operation.MANAGE);
     long before =
         StreamHeaders.parseNumber("before", Objects.toString(exchange.findParameter("before"), ""));
     GemlogClient writer = bindClient(client, exchange, log, WriteOperation.Trim.class);
@@ -354,16 +352,13 @@ public final class StreamApi {
 
   private void joinPresence(Exchange exchange) {
     checkMethod(exchange, HttpMethod.POST);
-    String name = exchange.getPath().substring(PRESENCE_PREFIX.length());
-    exchange.getAuthorization().checkLog(Operation.READ, name);
-    presence.joinRoom(exchange, YjsRequests.getAddressedLog(exchange, name));
+    presence.joinRoom(exchange, getAuthorizedLog(exchange, PRESENCE_PREFIX, Operation.READ));
   }
 
   private void setRetention(Exchange exchange) {
     checkMethod(exchange, HttpMethod.PUT);
     RangeParameters.checkSupported(exchange);
-    String log = exchange.getPath().substring(RETENTION_PREFIX.length());
-    exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    String log = getAuthorizedLog(exchange, RETENTION_PREFIX, Operation.MANAGE);
     GemlogClient writer = bindClient(client, exchange, log, WriteOperation.Append.class);
     runWriteOnceKnown(
         exchange,
@@ -377,8 +372,7 @@ public final class StreamApi {
   private void fenceLog(Exchange exchange) {
     checkMethod(exchange, HttpMethod.POST);
     RangeParameters.checkSupported(exchange);
-    String log = exchange.getPath().substring(FENCE_PREFIX.length());
-    exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+    String log = getAuthorizedLog(exchange, FENCE_PREFIX, Operation.MANAGE);
     if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null
         || exchange.findHeader(StreamHeaders.CREATED_AFTER) != null) {
       throw StreamErrors.createUnsupported("If-Match or Gemlog-Created-After on a fence");
@@ -416,10 +410,10 @@ public final class StreamApi {
   private void readRevision(Exchange exchange) {
     checkMethod(exchange, HttpMethod.GET);
     RangeParameters.checkSupported(exchange);
-    String log = exchange.getPath().substring(REVISION_PREFIX.length());
-    if (!exchange.getAuthorization().permitsLog(Operation.MANAGE, log)) {
-      exchange.getAuthorization().checkLog(Operation.APPEND, log);
-    }
+    String name = exchange.getPath().substring(REVISION_PREFIX.length());
+    boolean manages = exchange.getAuthorization().permitsLog(Operation.MANAGE, name);
+    String log =
+        getAuthorizedLog(exchange, REVISION_PREFIX, manages ? Operation.MANAGE : Operation.APPEND);
     exchange.await(
         client.getState(log, List.of(LogRevision.KEY)),
         state -> {
@@ -461,6 +455,14 @@ public final class StreamApi {
         exchange,
         /* timeoutNanos= */ 0,
         new SocketRequest(client, serverId, exchange)::acceptSocket);
+  }
+
+  /** Returns the log that follows {@code routePrefix}, or the awareness log of it that is named. */
+  private static String getAuthorizedLog(
+      Exchange exchange, String routePrefix, Operation operation) {
+    String name = exchange.getPath().substring(routePrefix.length());
+    exchange.getAuthorization().checkLog(operation, name);
+    return YjsRequests.getAddressedLog(exchange, name);
   }
 
   private static void checkMethod(Exchange exchange, HttpMethod expected) {

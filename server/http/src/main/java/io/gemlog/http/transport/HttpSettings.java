@@ -93,7 +93,9 @@ public final class HttpSettings {
           .withAutomaticValue(MemoryShare.HTTP_CONNECTIONS.toCount(CONNECTION_BYTES));
   public static final Setting<Integer> MAX_LIVE_READERS =
       Setting.ofCount(
-              "http-max-live-readers", Setting.AUTOMATIC, "Open SSE and long-poll requests.")
+              "http-max-live-readers",
+              Setting.AUTOMATIC,
+              "Open SSE, long-poll and presence requests.")
           .withAutomaticValue(MemoryShare.HTTP_CONNECTIONS.toCount(CONNECTION_BYTES / 5 * 6));
   static final Setting<Integer> MAX_THREADS =
       Setting.ofCount(

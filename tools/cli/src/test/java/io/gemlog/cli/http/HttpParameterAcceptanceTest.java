@@ -1,0 +1,52 @@
+package io.gemlog.cli.http;
+
+import static io.gemlog.cli.HttpApi.assertError;
+import static io.gemlog.cli.HttpApi.getHeader;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.cli.ClusterExtension;
+import io.gemlog.cli.HttpApi;
+import java.net.http.HttpClient;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Each parameter and header of a request takes effect, or the request is refused. */
+@Timeout(120)
+final class HttpParameterAcceptanceTest {
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
+  private static final String[] BINARY = {"Content-Type", "application/octet-stream"};
+
+  private final String log = "documents/" + UUID.randomUUID();
+  private final String path = "/v1/stream/" + log;
+  private final HttpApi api =
+      new HttpApi(HttpClient.newHttpClient(), CLUSTER.getCluster().getServer(1).getHttpUrl());
+
+  @BeforeEach
+  void createLog() {
+    assertThat(api.send("PUT", path, "a", BINARY).statusCode()).isEqualTo(201);
+  }
+
+  @AfterEach
+  void closeClient() {
+    api.client().shutdownNow();
+  }
+
+  @Test
+  void retentionAndFenceAddressTheAwarenessLog() {
+    String query = "?awareness=default";
+    assertThat(api.send("POST", path + query, "x", BINARY).statusCode()).isEqualTo(204);
+
+    api.send("PUT", "/v1/retention/" + log + query, "", "Gemlog-Retain-Entries", "1");
+    api.send("POST", "/v1/fence/" + log + query, "");
+
+    assertThat(api.send("HEAD", path, "").headers().firstValue("Gemlog-Retain-Entries")).isEmpty();
+    assertThat(api.send("POST", path, "b", BINARY).statusCode()).isEqualTo(204);
+    assertThat(getHeader(api.send("HEAD", path + query, ""), "Gemlog-Retain-Entries"))
+        .isEqualTo("1");
+    assertError(api.send("POST", path + query, "y", BINARY), 412, "fenced");
+  }
+}
