@@ -204,7 +204,8 @@ final class DiskShard implements ShardStorage {
   @Override
   public void listLogs(
       String prefix, @Nullable LogName afterName, int maxNames, Callback<List<LogName>> callback) {
-    new LogListing(this, prefix, maxNames, callback).readNamesAfter(afterName);
+    new LogListing(this, name -> getAppliedState().logs.hasLog(name), prefix, maxNames, callback)
+        .readNamesAfter(afterName);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ public final class LogListing {
   private static final int MIN_QUERY_NAMES = 256;
 
   private final ShardStorage shard;
+  private final Predicate<LogName> exists;
   private final String prefix;
   private final int maxNames;
   private final ShardStorage.Callback<List<LogName>> callback;
@@ -22,10 +24,12 @@ public final class LogListing {
 
   public LogListing(
       ShardStorage shard,
+      Predicate<LogName> exists,
       String prefix,
       int maxNames,
       ShardStorage.Callback<List<LogName>> callback) {
     this.shard = shard;
+    this.exists = exists;
     this.prefix = prefix;
     this.maxNames = maxNames;
     this.callback = callback;
@@ -42,7 +46,7 @@ public final class LogListing {
 
   private void addNames(List<LogName> names, boolean lastPage) {
     names.stream()
-        .filter(name -> shard.getLogState(name).exists())
+        .filter(name -> exists.test(name))
         .limit(maxNames - existingNames.size())
         .forEachOrdered(existingNames::add);
     if (lastPage || existingNames.size() == maxNames) {

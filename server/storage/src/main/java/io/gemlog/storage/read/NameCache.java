@@ -122,7 +122,7 @@ public final class NameCache {
     private void addSlice(List<LogName> names, int start) {
       int end = Math.min(start + SLICE_NAMES, names.size());
       for (LogName name : names.subList(start, end)) {
-        if (logs.getState(name).exists()) {
+        if (logs.hasLog(name)) {
           cached.onExistenceChanged(name, true);
         }
       }

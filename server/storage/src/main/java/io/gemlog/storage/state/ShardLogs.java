@@ -129,6 +129,11 @@ public final class ShardLogs {
     return getState(hasher.computeFingerprint(name));
   }
 
+  /** Unlike {@link #getState}, this reads no file, since only a deleted name leaves the heap. */
+  public boolean hasLog(LogName name) {
+    return index.getState(index.findSlot(hasher.computeFingerprint(name))).exists();
+  }
+
   private LogState getState(NameHasher.Fingerprint fingerprint) {
     int slot = index.findSlot(fingerprint);
     IndexUpdate evicted = findEvictedRow(fingerprint, slot);

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriterFence;
+import io.gemlog.storage.NameRange;
+import io.gemlog.storage.ReadCounter;
+import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.StorageFixture;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.storage.io.DataDirectory;
@@ -40,6 +43,25 @@ final class DeletedNamesTest {
     assertThat(IntStream.range(2 * NAME_COUNT, 3 * NAME_COUNT).mapToObj(this::getState))
         .containsOnly(LogState.NEVER_WRITTEN);
     fixture.assertEntries(0, LIVE_LOG, 1, 1);
+  }
+
+  @Test
+  void listingsReadNoPageForAnEvictedName() {
+    ReadCounter reads = new ReadCounter();
+    fixture.diskWrapper = reads::wrapDisk;
+    fixture.appendEntries(0, LIVE_LOG, 1);
+    deleteLogs(0, NAME_COUNT);
+    fixture.settings = fixture.settings.with(StorageSettings.SCRUB_INTERVAL, "1h");
+    fixture.restartAfterPowerLoss();
+    ShardStorage shard = fixture.storage.openShard(0);
+    reads.readCount.set(0);
+
+    NameRange.Page page =
+        fixture.runQuery(query -> shard.scanSortedLogs(new NameRange("", "", 10), query));
+    List<LogName> names = fixture.runQuery(query -> shard.listLogs("", null, 10, query));
+
+    assertThat(page.names()).isEqualTo(names).containsExactly(LIVE_LOG);
+    assertThat(reads.readCount.get()).isLessThan(NAME_COUNT);
   }
 
   @Test
