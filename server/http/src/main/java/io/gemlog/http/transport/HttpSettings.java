@@ -96,7 +96,8 @@ public final class HttpSettings {
               "http-max-live-readers",
               Setting.AUTOMATIC,
               "Open SSE, long-poll and presence requests.")
-          .withAutomaticValue(MemoryShare.HTTP_CONNECTIONS.toCount(CONNECTION_BYTES / 5 * 6));
+          .withAutomaticValue(
+              settings -> Long.toString(Math.max(1, settings.get(MAX_STREAMS) * 5L / 6)));
   static final Setting<Integer> MAX_THREADS =
       Setting.ofCount(
           "http-max-threads",
