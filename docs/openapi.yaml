@@ -496,11 +496,25 @@ paths:
               schema: { type: object }
         default: { $ref: "#/components/responses/Error" }
   /v1/revoke:
+    get:
+      operationId: getRevocationTime
+      summary: Get the time up to which a revocation would now apply
+      responses:
+        "200":
+          description: The field issuedBefore, in Unix milliseconds.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: revokeSubject
       summary: Invalidate the tokens of a subject that were issued until now
       parameters:
         - { name: subject, in: query, required: true, schema: { type: string } }
+        - name: issuedBefore
+          in: query
+          description: That of a GET, so that a repeated or late request revokes no later token. The default is now.
+          schema: { type: integer, format: int64 }
       responses:
         "200": { $ref: "#/components/responses/RuleChange" }
         default: { $ref: "#/components/responses/Error" }

@@ -159,23 +159,19 @@ test("a revocation ends the subscriptions of an exact grant, until a later token
   expect((await client.read("docs/7")).entries).toHaveLength(1);
 });
 
-// Expected to fail: see docs/known-issues.md.
-test.fails(
-  "a late revocation spares a token that was issued after the call",
-  async () => {
-    const adminToken = await cluster.createToken("backend", "admin");
-    const { client, proxy } = await openProxiedClient(url, {
-      getToken: () => adminToken,
-    });
-    proxy.injectFault("hold-request", (head) => head[":method"] === "POST");
-    await client.tenants.revokeSubject("bob");
-    const token = await cluster.createToken("bob", "read", "--log=docs/8");
+test("a late revocation spares a token that was issued after the call", async () => {
+  const adminToken = await cluster.createToken("backend", "admin");
+  const { client, proxy } = await openProxiedClient(url, {
+    getToken: () => adminToken,
+  });
+  proxy.injectFault("hold-request", (head) => head[":method"] === "POST");
+  await client.tenants.revokeSubject("bob");
+  const token = await cluster.createToken("bob", "read", "--log=docs/8");
 
-    await proxy.releaseRequests();
+  await proxy.releaseRequests();
 
-    await openClient(url, { getToken: () => token }).read("docs/8");
-  },
-);
+  await openClient(url, { getToken: () => token }).read("docs/8");
+});
 
 test("putSnapshot and fence need no read permission", async () => {
   const openClientWith = async (operations: string) => {

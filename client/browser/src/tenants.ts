@@ -40,9 +40,16 @@ export class TenantAdmin {
   async revokeSubject(subject: string, options?: Options): Promise<RuleChange> {
     checkOptions("revokeSubject", options, ["signal"]);
     const target = `/v1/revoke?subject=${encodeName("subject", subject)}`;
-    return parseJson(
-      await this.transport.sendWrite({ method: "POST", target }, options),
+    // With a fixed time, a repeated or late attempt revokes no later token.
+    const { issuedBefore } = await this.readJson<{ issuedBefore: number }>(
+      "/v1/revoke",
+      options,
     );
+    const request: HttpRequest = {
+      method: "POST",
+      target: `${target}&issuedBefore=${issuedBefore}`,
+    };
+    return parseJson(await this.transport.sendWrite(request, options));
   }
 
   /** Replaces all limits of `prefix`. Without any, it removes the quota. */

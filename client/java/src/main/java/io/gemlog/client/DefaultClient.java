@@ -26,6 +26,7 @@ import io.gemlog.protocol.producer.AppendOrder;
 import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.protocol.snapshot.SnapshotId;
 import io.gemlog.protocol.snapshot.SnapshotInfo;
+import io.gemlog.protocol.tenant.WriteToken;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -44,12 +45,13 @@ final class DefaultClient implements BackupClient {
   private final Runnable loopCloser;
   private final long writerEpoch;
   private final @Nullable RelayedCall relayedCall;
+  private final @Nullable WriteToken writeToken;
 
   /** Whether this view serves the steps of a call that has a {@link Barrier}. */
   private final boolean submitsSteps;
 
   DefaultClient(ClientEngine engine, Duration timeout, Runnable loopCloser) {
-    this(engine, timeout.toNanos(), loopCloser, WriterFence.NO_EPOCH, null, false);
+    this(engine, timeout.toNanos(), loopCloser, WriterFence.NO_EPOCH, null, null, false);
   }
 
   private DefaultClient(
@@ -58,12 +60,14 @@ final class DefaultClient implements BackupClient {
       Runnable loopCloser,
       long writerEpoch,
       @Nullable RelayedCall relayedCall,
+      @Nullable WriteToken writeToken,
       boolean submitsSteps) {
     this.engine = engine;
     this.timeoutNanos = timeoutNanos;
     this.loopCloser = loopCloser;
     this.writerEpoch = writerEpoch;
     this.relayedCall = relayedCall;
+    this.writeToken = writeToken;
     this.submitsSteps = submitsSteps;
   }
 
@@ -138,7 +142,8 @@ final class DefaultClient implements BackupClient {
   }
 
   private DefaultClient createStepView() {
-    return new DefaultClient(engine, timeoutNanos, loopCloser, writerEpoch, relayedCall, true);
+    return new DefaultClient(
+        engine, timeoutNanos, loopCloser, writerEpoch, relayedCall, writeToken, true);
   }
 
   private Barrier createBarrier(String log, Barrier.Access access, long sizeBytes) {
@@ -281,15 +286,23 @@ final class DefaultClient implements BackupClient {
             operation,
             order);
     write.isStep = submitsSteps;
+    write.token = writeToken;
     write.writeId = relayedCall == null ? null : relayedCall.findWriteId(name, operation);
     return write;
+  }
+
+  @Override
+  public GemlogClient withWriteToken(WriteToken token) {
+    return new DefaultClient(
+        engine, timeoutNanos, loopCloser, writerEpoch, relayedCall, token, submitsSteps);
   }
 
   @Override
   public GemlogClient withWriteId(
       String log, WriteId id, Class<? extends WriteOperation> completingType) {
     var call = new RelayedCall(LogName.of(log), id, completingType);
-    return new DefaultClient(engine, timeoutNanos, loopCloser, writerEpoch, call, submitsSteps);
+    return new DefaultClient(
+        engine, timeoutNanos, loopCloser, writerEpoch, call, writeToken, submitsSteps);
   }
 
   @Override
@@ -571,13 +584,14 @@ final class DefaultClient implements BackupClient {
   public GemlogClient withTimeout(Duration timeout) {
     checkTimeout(timeout);
     return new DefaultClient(
-        engine, timeout.toNanos(), loopCloser, writerEpoch, relayedCall, submitsSteps);
+        engine, timeout.toNanos(), loopCloser, writerEpoch, relayedCall, writeToken, submitsSteps);
   }
 
   @Override
   public GemlogClient withWriterEpoch(long epoch) {
     WriterFence.checkEpoch(epoch);
-    return new DefaultClient(engine, timeoutNanos, loopCloser, epoch, relayedCall, submitsSteps);
+    return new DefaultClient(
+        engine, timeoutNanos, loopCloser, epoch, relayedCall, writeToken, submitsSteps);
   }
 
   @Override
@@ -593,7 +607,13 @@ final class DefaultClient implements BackupClient {
   public CompletableFuture<Acknowledgment> claimWriterEpoch(String log, long epoch) {
     var unfenced =
         new DefaultClient(
-            engine, timeoutNanos, loopCloser, WriterFence.NO_EPOCH, relayedCall, submitsSteps);
+            engine,
+            timeoutNanos,
+            loopCloser,
+            WriterFence.NO_EPOCH,
+            relayedCall,
+            writeToken,
+            submitsSteps);
     return rejectIfInvalid(
         () -> unfenced.submitWrite(log, WriteCondition.NONE, new WriteOperation.Fence(epoch)));
   }

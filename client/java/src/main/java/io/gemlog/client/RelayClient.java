@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import io.gemlog.protocol.WriteId;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.tenant.WriteToken;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,6 +12,12 @@ import java.util.concurrent.CompletableFuture;
  * with {@link StaleWriteIdException}.
  */
 public interface RelayClient {
+  /**
+   * Returns a view whose writes fail with {@link RejectedException.Reason#FORBIDDEN} if {@code
+   * token} has expired or is revoked when the primary decides them.
+   */
+  GemlogClient withWriteToken(WriteToken token);
+
   /**
    * Returns a view whose writes to {@code log} carry {@code id}. The first one of {@code
    * completingType} that is applied, and is no page of a fork, completes the call.

@@ -16,6 +16,7 @@ import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.producer.AppendOrder;
 import io.gemlog.protocol.producer.OrderVerdict;
+import io.gemlog.protocol.tenant.WriteToken;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class WriteRequest extends Request {
   boolean isStep;
 
   @Nullable WriteId writeId;
+  @Nullable WriteToken token;
 
   // Set by WriteChains.
   long callIndex;
@@ -200,7 +202,8 @@ final class WriteRequest extends Request {
         condition,
         requireNonNull(operation),
         order,
-        writeId);
+        writeId,
+        token);
   }
 
   /** Returns the id of the write that must have been applied, or 0. No write precedes itself. */

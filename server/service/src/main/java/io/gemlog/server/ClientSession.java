@@ -129,7 +129,8 @@ final class ClientSession implements ConnectionHandler {
       case FetchStatistics fetch ->
           connection.send(new StatisticsResult(fetch.requestId(), server.statistics().get()));
       case RulesIndex _ -> server.rules().addGateway(connection);
-      case Ping _ -> connection.send(new Pong(view.getIndex()));
+      case Ping _ ->
+          connection.send(new Pong(view.getIndex(), server.shards().clock.getLatestMillis()));
       case FetchView fetch -> server.views().respondToFetch(connection, fetch);
       case InspectLog inspect ->
           LogInspector.start(server.shards(), inspect.name(), connection::send);

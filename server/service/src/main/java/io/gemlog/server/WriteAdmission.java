@@ -82,6 +82,7 @@ final class WriteAdmission {
         + write.name().getBytes().length
         + write.condition().expectedProperties().estimateBytes()
         + write.order().estimateBytes()
+        + (write.token() == null ? 0 : write.token().estimateBytes())
         + write.operation().estimateBytes();
   }
 

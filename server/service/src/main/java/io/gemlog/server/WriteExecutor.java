@@ -33,6 +33,7 @@ final class WriteExecutor {
     RELEASED
   }
 
+  private final ShardServices services;
   private final Primary primary;
   private final ClientSessions pendingSessions;
   private final SessionLimits sessionLimits;
@@ -46,6 +47,7 @@ final class WriteExecutor {
   /** The storage must have no uncommitted record that changes a log or a session. */
   WriteExecutor(
       ShardServices services, Primary primary, SealedLogs sealedLogs, IntSupplier creditBytes) {
+    this.services = services;
     this.primary = primary;
     this.pendingSessions = ClientSessions.decode(primary.getStorage().getSessions().encode());
     this.sessionLimits = new SessionLimits(services, primary, pendingSessions);
@@ -214,6 +216,15 @@ final class WriteExecutor {
     if (passed) {
       return new Refusal(
           requestId, RefusalCode.SUPERSEDED, 0, "a later write of this client has been processed");
+    }
+    String denial =
+        write.token() == null
+            ? null
+            : write
+                .token()
+                .findDenial(services.view.getTenantRules(), services.clock.getLatestMillis());
+    if (denial != null) {
+      return new Refusal(requestId, RefusalCode.FORBIDDEN, 0, denial);
     }
     // Final refusals come first, or a pipeline would get one rejection for each round trip.
     return write.writeId() != null && write.writeId().role() == WriteId.Role.RESOLUTION

@@ -310,10 +310,25 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * States that {@code time} has been reached, and so lets the logs that are due by then expire.
+   * States that {@code time} has been reached, and so lets the logs that are due by then expire. It
+   * is refused if the nodes' clocks are behind it. If they agree with it, it also replaces a stored
+   * time that is ahead.
    */
   public CompletableFuture<String> confirmTime(Instant time) {
-    return runCommand(new ConfirmTime(time.toEpochMilli()));
+    return startOperation(
+        operation ->
+            operation.fetchView(
+                view ->
+                    ClusterTime.fetch(
+                        operation,
+                        view,
+                        nodes ->
+                            sendCommand(
+                                operation,
+                                new ConfirmTime(
+                                    time.toEpochMilli(),
+                                    nodes.wallMillis(),
+                                    view.getMetadata().reachedTimeMillis())))));
   }
 
   private CompletableFuture<String> runShardCommand(

@@ -9,6 +9,7 @@ import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -33,7 +35,7 @@ final class Exchange {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /**
-   * How long the other nodes may take after a first view or first statistics, so that a paused node
+   * How long the other nodes may take after a first view, statistics or pong, so that a paused node
    * costs little.
    */
   private static final long STRAGGLER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -43,7 +45,8 @@ final class Exchange {
       Map<Address, Message> replies,
       Map<Address, String> failures,
       List<String> finalRefusals,
-      Map<Address, Hello> hellos) {
+      Map<Address, Hello> hellos,
+      Set<Address> closedPorts) {
     <M extends Message> List<M> getReplies(Class<M> type) {
       return replies.values().stream().filter(type::isInstance).map(type::cast).toList();
     }
@@ -61,7 +64,11 @@ final class Exchange {
 
   private final Result result =
       new Result(
-          new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashMap<>());
+          new LinkedHashMap<>(),
+          new LinkedHashMap<>(),
+          new ArrayList<>(),
+          new LinkedHashMap<>(),
+          new LinkedHashSet<>());
   private Consumer<Address> failureListener = address -> {};
   private boolean finished;
 
@@ -166,7 +173,9 @@ final class Exchange {
           finishExchange();
         } else if (message instanceof ViewUpdate update && update.delta().index() == 0) {
           loop.schedule(STRAGGLER_TIMEOUT_NANOS, Exchange.this::finishUnlessReceiving);
-        } else if (message instanceof ViewUpdate || message instanceof StatisticsResult) {
+        } else if (message instanceof ViewUpdate
+            || message instanceof StatisticsResult
+            || message instanceof Pong) {
           loop.schedule(STRAGGLER_TIMEOUT_NANOS, Exchange.this::finishExchange);
         }
       }
@@ -187,6 +196,9 @@ final class Exchange {
 
     @Override
     public void onClose(boolean refused, String reason) {
+      if (refused) {
+        result.closedPorts().add(address);
+      }
       result.failures().put(address, reason);
       closeConnection(address);
     }

@@ -3,7 +3,6 @@ package io.gemlog.client.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Checks;
-import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.TenantMessage.ChangeRules;
 import io.gemlog.protocol.message.TenantMessage.GetPrefixStatus;
 import io.gemlog.protocol.message.TenantMessage.PrefixStatus;
@@ -14,12 +13,10 @@ import io.gemlog.protocol.tenant.TenantCommand.DeletePrefix;
 import io.gemlog.protocol.tenant.TenantCommand.ForgetRevocations;
 import io.gemlog.protocol.tenant.TenantCommand.ImportRules;
 import io.gemlog.protocol.tenant.TenantCommand.MeasurePrefix;
-import io.gemlog.protocol.tenant.TenantCommand.Revoke;
 import io.gemlog.protocol.tenant.TenantCommand.SetQuota;
 import io.gemlog.protocol.tenant.TenantRule;
 import io.gemlog.protocol.tenant.TenantRule.PrefixDeletion;
 import io.gemlog.protocol.tenant.TenantRule.PrefixQuota;
-import io.gemlog.protocol.tenant.TenantRule.Revocation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -43,9 +40,6 @@ public final class TenantAdmin {
 
   /** How long {@link #setQuota} waits for the measurement of the existing logs. */
   private static final long MEASUREMENT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** A revocation covers the rest of its second, so the next token must be issued after that. */
-  private static final long REVOKED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final AdminClient admin;
   private final Duration timeout;
@@ -71,41 +65,37 @@ public final class TenantAdmin {
 
   /**
    * Invalidates the tokens of {@code subject} that were issued until now, or have no {@code iat}.
-   * One that is issued after the completion is valid.
+   * One that is issued after the completion is valid. It fails with an unknown outcome while all
+   * members of a shard may lack the revocation.
    */
   public CompletableFuture<RuleChange> revokeSubject(String subject) {
+    return revokeSubject(subject, /* issuedBefore= */ null);
+  }
+
+  /** Revokes like {@link #revokeSubject(String)}, up to a result of {@link #getRevocationTime}. */
+  public CompletableFuture<RuleChange> revokeSubject(
+      String subject, @Nullable Instant issuedBefore) {
     Checks.checkWellFormed("subject", subject);
     return admin.startOperation(
-        timeout, operation -> operation.fetchView(view -> revokeSubject(operation, view, subject)));
+        timeout, operation -> new SubjectRevocation(operation, subject).start(issuedBefore));
   }
 
-  private static void revokeSubject(
-      AdminOperation<RuleChange> operation, ClusterView view, String subject) {
-    changeRules(
-        operation,
-        new Revoke(subject, operation.getLoop().getClockMillis()),
-        reply -> {
-          long startNanos = operation.getLoop().getNanoTime();
-          ViewConfirmation.start(
-              operation,
-              view,
-              reply.viewIndex(),
-              serverIds ->
-                  operation
-                      .getLoop()
-                      .schedule(
-                          Math.max(
-                              0,
-                              startNanos
-                                  + getRevocationWaitNanos(serverIds)
-                                  - operation.getLoop().getNanoTime()),
-                          () ->
-                              operation.future.complete(new RuleChange(reply.text(), serverIds))));
+  /** Returns the time up to which a revocation would now apply, for one that may be repeated. */
+  public CompletableFuture<Instant> getRevocationTime() {
+    return admin.startOperation(
+        timeout,
+        operation -> {
+          long callerMillis = operation.getLoop().getClockMillis();
+          operation.fetchView(
+              view ->
+                  ClusterTime.fetch(
+                      operation,
+                      view,
+                      time ->
+                          operation.future.complete(
+                              Instant.ofEpochMilli(
+                                  SubjectRevocation.chooseTimeMillis(time, callerMillis)))));
         });
-  }
-
-  private static long getRevocationWaitNanos(List<Integer> unconfirmedServerIds) {
-    return unconfirmedServerIds.isEmpty() ? REVOKED_INTERVAL_NANOS : Revocation.MAX_DELAY_NANOS;
   }
 
   /** Removes the revocations from before {@code time}, which revives their unexpired tokens. */
@@ -400,6 +390,9 @@ public final class TenantAdmin {
 
   private static void confirmIndex(
       AdminOperation<?> operation, long viewIndex, Consumer<List<Integer>> next) {
-    operation.fetchView(view -> ViewConfirmation.start(operation, view, viewIndex, next));
+    operation.fetchView(
+        view ->
+            ViewConfirmation.start(
+                operation, view, viewIndex, result -> next.accept(result.serverIds())));
   }
 }

@@ -120,15 +120,26 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
-  /** States that the Unix time {@code timeMillis} has been reached, so logs may expire up to it. */
-  record ConfirmTime(long timeMillis) implements AdminMessage {
+  /**
+   * States that the Unix time {@code timeMillis} has been reached, so logs may expire up to it.
+   *
+   * @param clusterMillis the median of the nodes' wall clocks, or 0 before version 4
+   * @param storedMillis the stored time that the caller has seen. Only that one is lowered
+   */
+  record ConfirmTime(long timeMillis, long clusterMillis, long storedMillis)
+      implements AdminMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeLong(timeMillis);
+      if (writer.getVersion() >= 4) {
+        writer.writeLong(clusterMillis).writeLong(storedMillis);
+      }
     }
 
     static ConfirmTime readFrom(ByteReader reader) {
-      return new ConfirmTime(reader.readLong());
+      return reader.getVersion() >= 4
+          ? new ConfirmTime(reader.readLong(), reader.readLong(), reader.readLong())
+          : new ConfirmTime(reader.readLong(), 0, 0);
     }
   }
 

@@ -21,6 +21,7 @@ import io.gemlog.protocol.feed.FeedPosition;
 import io.gemlog.protocol.producer.AppendOrder;
 import io.gemlog.protocol.producer.OrderVerdict;
 import io.gemlog.protocol.snapshot.SnapshotId;
+import io.gemlog.protocol.tenant.WriteToken;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public sealed interface ClientMessage extends Message {
    * @param order only for an append. While the primary holds it for an earlier sequence of its
    *     producer, it counts as processed for the client's later writes
    * @param writeId that of the call which a gateway relays. It needs version 4
+   * @param token that of the request which a gateway relays
    */
   record Write(
       long requestId,
@@ -57,7 +59,8 @@ public sealed interface ClientMessage extends Message {
       WriteCondition condition,
       WriteOperation operation,
       AppendOrder order,
-      @Nullable WriteId writeId)
+      @Nullable WriteId writeId,
+      @Nullable WriteToken token)
       implements ClientMessage {
     public Write(
         long requestId,
@@ -78,7 +81,8 @@ public sealed interface ClientMessage extends Message {
           condition,
           operation,
           AppendOrder.NONE,
-          /* writeId= */ null);
+          /* writeId= */ null,
+          /* token= */ null);
     }
 
     /** Returns whether the writer epoch of {@code state} makes this write conflict. */
@@ -105,6 +109,7 @@ public sealed interface ClientMessage extends Message {
       }
       if (writer.getVersion() >= 4) {
         writer.writeNullable(writeId, WriteId::writeTo);
+        writer.writeNullable(token, WriteToken::writeTo);
       }
     }
 
@@ -119,7 +124,8 @@ public sealed interface ClientMessage extends Message {
           WriteCondition.readFrom(reader),
           WriteOperation.readFrom(reader),
           reader.getVersion() >= 3 ? AppendOrder.readFrom(reader) : AppendOrder.NONE,
-          reader.getVersion() >= 4 ? reader.readNullable(WriteId::readFrom) : null);
+          reader.getVersion() >= 4 ? reader.readNullable(WriteId::readFrom) : null,
+          reader.getVersion() >= 4 ? reader.readNullable(WriteToken::readFrom) : null);
     }
   }
 

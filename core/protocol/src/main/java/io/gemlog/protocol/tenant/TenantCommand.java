@@ -17,6 +17,7 @@ public sealed interface TenantCommand {
     int tag = reader.readByte();
     return switch (tag) {
       case Revoke.TAG -> new Revoke(reader.readString(), reader.readLong());
+      case RevokeBefore.TAG -> new RevokeBefore(reader.readString(), reader.readLong());
       case ForgetRevocations.TAG -> new ForgetRevocations(reader.readLong());
       case SetQuota.TAG ->
           new SetQuota(reader.readString(), QuotaLimits.readFrom(reader), reader.readVarLong());
@@ -27,7 +28,17 @@ public sealed interface TenantCommand {
     };
   }
 
-  /** Revokes the tokens issued until the later of {@code clockMillis} and the leader's clock. */
+  /** Revokes the tokens that were issued before a Unix time. It needs version 4. */
+  record RevokeBefore(String subject, long issuedBeforeMillis) implements TenantCommand {
+    private static final int TAG = 7;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeString(subject).writeLong(issuedBeforeMillis);
+    }
+  }
+
+  /** From clients before 0.4.0: revokes until the later of their clock and the leader's. */
   record Revoke(String subject, long clockMillis) implements TenantCommand {
     private static final int TAG = 1;
 

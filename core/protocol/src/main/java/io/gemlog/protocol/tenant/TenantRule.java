@@ -3,6 +3,7 @@ package io.gemlog.protocol.tenant;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 
 /** One row of the {@link TenantRules}. They have at most one of each type for a key. */
@@ -35,6 +36,12 @@ public sealed interface TenantRule {
     @Override
     public String getKey() {
       return subject;
+    }
+
+    /** Returns the message with which a revoked token is refused. */
+    public String describeDenial() {
+      return "the token of subject=%s is revoked: it needs the claim iat, at or after %s"
+          .formatted(subject, Instant.ofEpochMilli(issuedBeforeMillis));
     }
 
     @Override

@@ -45,10 +45,7 @@ public record TokenVerifier(TokenKeys keys, @Nullable TenantRules rules) {
     Instant issueTime = token.findIssueTime();
     if (revocation != null
         && (issueTime == null || issueTime.toEpochMilli() < revocation.issuedBeforeMillis())) {
-      throw new InvalidTokenException(
-          "the token of subject=%s is revoked: it needs the claim iat, at or after %s"
-              .formatted(
-                  token.getSubject(), Instant.ofEpochMilli(revocation.issuedBeforeMillis())));
+      throw new InvalidTokenException(revocation.describeDenial());
     }
   }
 }

@@ -94,7 +94,7 @@ final class Rules {
       case SetDrainState request -> OperatorRules.setDrainState(state, request);
       case ChangeRules request ->
           state.getChangeReceipts().applyOnce(request, new TenantCommands(state)::applyCommand);
-      case ConfirmTime request -> TimeRules.confirmTime(state, request.timeMillis());
+      case ConfirmTime request -> TimeRules.confirmTime(state, request);
       case DeclareLost request -> OperatorRules.declareLost(state, request.server());
       case AcceptLoss request -> OperatorRules.acceptLoss(state, request);
       case ReserveEntryNumbers request -> OperatorRules.reserveEntryNumbers(state, request);

@@ -16,6 +16,7 @@ import io.gemlog.protocol.tenant.TenantCommand.ForgetRevocations;
 import io.gemlog.protocol.tenant.TenantCommand.ImportRules;
 import io.gemlog.protocol.tenant.TenantCommand.MeasurePrefix;
 import io.gemlog.protocol.tenant.TenantCommand.Revoke;
+import io.gemlog.protocol.tenant.TenantCommand.RevokeBefore;
 import io.gemlog.protocol.tenant.TenantCommand.SetQuota;
 import io.gemlog.protocol.tenant.TenantRule;
 import io.gemlog.protocol.tenant.TenantRule.PrefixDeletion;
@@ -56,6 +57,7 @@ final class TenantCommands {
     try {
       return switch (command) {
         case Revoke revoke -> revokeSubject(revoke);
+        case RevokeBefore revoke -> revokeBefore(revoke.subject(), revoke.issuedBeforeMillis());
         case ForgetRevocations forget -> forgetRevocations(forget.beforeMillis());
         case SetQuota set -> setQuota(set);
         case MeasurePrefix measure -> measurePrefix(measure.prefix());
@@ -84,8 +86,11 @@ final class TenantCommands {
         Instant.ofEpochMilli(revoke.clockMillis()),
         Instant.ofEpochMilli(leaderMillis));
     long nowSeconds = Math.max(revoke.clockMillis(), leaderMillis) / MILLIS_PER_SECOND;
-    Revocation stored =
-        putRevocation(new Revocation(revoke.subject(), (nowSeconds + 1) * MILLIS_PER_SECOND));
+    return revokeBefore(revoke.subject(), (nowSeconds + 1) * MILLIS_PER_SECOND);
+  }
+
+  private RulesChanged revokeBefore(String subject, long timeMillis) {
+    Revocation stored = putRevocation(new Revocation(subject, timeMillis));
     return createReply(
         "the tokens of subject=%s that were issued before %s are revoked"
             .formatted(stored.subject(), Instant.ofEpochMilli(stored.issuedBeforeMillis())));

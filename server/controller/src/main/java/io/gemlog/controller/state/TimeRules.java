@@ -2,11 +2,15 @@ package io.gemlog.controller.state;
 
 import io.gemlog.protocol.cluster.ClusterMetadata;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
+import io.gemlog.protocol.message.AdminMessage.ConfirmTime;
 import io.gemlog.protocol.message.ControlMessage.AdvanceTime;
 import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 
 /** The rules for the time that the cluster is known to have reached. */
 final class TimeRules {
+  private static final long MAX_DIFFERENCE_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
   private TimeRules() {}
 
   /** Only the first time comes from wall clocks alone, so the comparison admits one of those. */
@@ -16,8 +20,25 @@ final class TimeRules {
     }
   }
 
-  static AdminResult confirmTime(ClusterState state, long timeMillis) {
-    raiseTime(state, timeMillis);
+  /** The operator's clock and the nodes' must agree, to raise the time or to lower it. */
+  static AdminResult confirmTime(ClusterState state, ConfirmTime request) {
+    long clusterMillis =
+        request.clusterMillis() == 0 ? state.getTimestampMillis() : request.clusterMillis();
+    if (request.timeMillis() > clusterMillis + MAX_DIFFERENCE_MILLIS) {
+      return AdminResult.ofRefusal(
+          "time=%s of this machine is ahead of time=%s of the nodes: correct the wrong clocks first"
+              .formatted(
+                  Instant.ofEpochMilli(request.timeMillis()), Instant.ofEpochMilli(clusterMillis)));
+    }
+    long timeMillis = Math.min(request.timeMillis(), clusterMillis);
+    ClusterMetadata metadata = state.getView().getMetadata();
+    if (metadata.reachedTimeMillis() == request.storedMillis()
+        && request.storedMillis() > clusterMillis + MAX_DIFFERENCE_MILLIS
+        && timeMillis >= clusterMillis - MAX_DIFFERENCE_MILLIS) {
+      state.publishMetadata(metadata.withReachedTime(timeMillis));
+    } else {
+      raiseTime(state, timeMillis);
+    }
     return AdminResult.ofDone("logs expire up to time=" + Instant.ofEpochMilli(timeMillis));
   }
 

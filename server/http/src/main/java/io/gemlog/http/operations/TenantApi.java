@@ -16,6 +16,7 @@ import io.gemlog.protocol.tenant.QuotaLimits;
 import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,8 @@ public final class TenantApi {
   private static final Duration DELETION_WAIT = Duration.ofSeconds(10);
 
   private record ChangeResponse(String message, List<String> unconfirmedServers) {}
+
+  private record RevocationTime(long issuedBefore) {}
 
   private record QuotaStatus(String version) {}
 
@@ -58,10 +61,22 @@ public final class TenantApi {
   }
 
   private void revokeSubject(Exchange exchange) {
-    checkRequest(exchange, "POST", "subject");
+    checkRequest(exchange, "GET, POST", "subject", "issuedBefore");
     exchange.getAuthorization().checkAdministration();
+    if (exchange.getMethod().name().equals("GET")) {
+      runOperation(
+          exchange,
+          administrationPermits,
+          tenants::getRevocationTime,
+          time ->
+              OperationsApi.respondWithValue(exchange, new RevocationTime(time.toEpochMilli())));
+      return;
+    }
     String subject = getParameter(exchange, "subject");
-    runIfConnected(exchange, () -> runChange(exchange, () -> tenants.revokeSubject(subject)));
+    Long millis = findNumber(exchange, "issuedBefore");
+    Instant issuedBefore = millis == null ? null : Instant.ofEpochMilli(millis);
+    runIfConnected(
+        exchange, () -> runChange(exchange, () -> tenants.revokeSubject(subject, issuedBefore)));
   }
 
   /** A request that has waited in a paused server must not undo what its client did since. */

@@ -36,15 +36,19 @@ public final class WriteIds {
     return header == null ? null : computeWriterId(exchange, header);
   }
 
-  /** Returns a view of {@code client} whose writes to {@code log} have the request's id, if any. */
+  /**
+   * Returns a view of {@code client} whose writes have the request's token, and those to {@code
+   * log} its id.
+   */
   static GemlogClient bindClient(
       GemlogClient client,
       Exchange exchange,
       String log,
       Class<? extends WriteOperation> completingType) {
     WriteId id = findWriteId(exchange, log);
+    GemlogClient authorized = exchange.bindToken(client);
     try {
-      return id == null ? client : client.withWriteId(log, id, completingType);
+      return id == null ? authorized : authorized.withWriteId(log, id, completingType);
     } catch (IllegalArgumentException invalidName) {
       throw HttpError.ofInvalid(String.valueOf(invalidName.getMessage()));
     }

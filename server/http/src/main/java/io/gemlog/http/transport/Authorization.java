@@ -1,17 +1,18 @@
 package io.gemlog.http.transport;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.tenant.WriteToken;
 import io.gemlog.runtime.security.AccessToken;
 import io.gemlog.runtime.security.InvalidTokenException;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.Operation;
 import io.gemlog.runtime.security.TokenVerifier;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the bearer token of a request permits. Each check throws an {@link HttpError} with 403. */
@@ -52,8 +53,7 @@ public final class Authorization {
     String retryReason = credentials.findRetryReason(failure);
     return retryReason != null
         ? HttpError.ofUnavailable(retryReason)
-        : new HttpError(UNAUTHORIZED, "unauthorized", String.valueOf(failure.getMessage()))
-            .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        : HttpError.ofUnauthorized(String.valueOf(failure.getMessage()));
   }
 
   /** Returns the error for a token that has expired or is revoked by now, or null. */
@@ -79,6 +79,18 @@ public final class Authorization {
       throw error;
     }
     uploadOnly = error != null;
+  }
+
+  /** Returns the token for a primary, or null on a server without credentials. */
+  @Nullable WriteToken createWriteToken(long uploadGraceNanos) {
+    if (token == null) {
+      return null;
+    }
+    Instant issueTime = token.findIssueTime();
+    return new WriteToken(
+        token.getSubject(),
+        issueTime == null ? 0 : issueTime.toEpochMilli(),
+        token.getExpiry().toEpochMilli() + TimeUnit.NANOSECONDS.toMillis(uploadGraceNanos));
   }
 
   private void checkUploadOnly(Operation operation) {

@@ -3,6 +3,8 @@ package io.gemlog.http.transport;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 
+import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.tenant.WriteToken;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -58,6 +60,9 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   private final HttpMethod method;
   private final RequestTarget target;
   private @Nullable Authorization authorization;
+
+  /** By how much an upload may outlast its token. */
+  private long uploadGraceNanos;
 
   private final long startNanos;
   private boolean responseStarted;
@@ -227,8 +232,15 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
     if (authorization != null) {
       boolean uploads = method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT);
       int bytes = uploads ? getBody().length : 0;
-      authorization.checkAfterBody(bytes > 0 ? worker.getUploadNanos(bytes) : 0);
+      uploadGraceNanos = bytes > 0 ? worker.getUploadNanos(bytes) : 0;
+      authorization.checkAfterBody(uploadGraceNanos);
     }
+  }
+
+  /** Returns {@code client} with the request's token, which the primary tests for each write. */
+  public GemlogClient bindToken(GemlogClient client) {
+    WriteToken token = getAuthorization().createWriteToken(uploadGraceNanos);
+    return token == null ? client : client.withWriteToken(token);
   }
 
   boolean hasRevokedToken() {

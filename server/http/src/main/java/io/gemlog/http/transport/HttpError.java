@@ -56,6 +56,11 @@ public final class HttpError extends RuntimeException {
         parameter + "=" + value + " exceeds the limit of " + limit);
   }
 
+  static HttpError ofUnauthorized(String message) {
+    return new HttpError(HttpResponseStatus.UNAUTHORIZED, "unauthorized", message)
+        .withHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+  }
+
   public static HttpError ofOverloaded(String message) {
     return ofRetryable("overloaded", message);
   }
@@ -95,6 +100,7 @@ public final class HttpError extends RuntimeException {
       case RejectedException rejection ->
           switch (rejection.getReason()) {
             case INVALID -> ofInvalid(message);
+            case FORBIDDEN -> ofUnauthorized(message);
             case BUFFER_FULL -> ofOverloaded(message);
             case SEALED -> new HttpError(HttpResponseStatus.LOCKED, "sealed", message);
             case HISTORY_CHANGED ->

@@ -92,7 +92,7 @@ final class FeedEventStream implements Flow.Subscriber<FeedPage> {
             () -> {
               if (remainingNanos <= delayNanos
                   || (!started && firstPageNanos <= delayNanos)
-                  || exchange.getAuthorization().isRevoked()) {
+                  || exchange.getAuthorization().mustEndLiveRead()) {
                 endResponse();
               } else {
                 scheduleCheck(firstPageNanos - delayNanos, remainingNanos - delayNanos);

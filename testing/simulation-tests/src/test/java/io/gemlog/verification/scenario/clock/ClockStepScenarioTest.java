@@ -5,7 +5,9 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.client.admin.AdminException;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.verification.cluster.ClusterNode;
@@ -72,6 +74,46 @@ final class ClockStepScenarioTest extends ShardScenario {
 
     assertExpired();
     assertThat(getStepSeconds()).isZero();
+  }
+
+  @Test
+  void confirmationFromAFastClockIsRefused() {
+    setExpiryIn(ofMinutes(60));
+
+    assertThatThrownBy(
+            () ->
+                awaitResult(
+                    cluster
+                        .getAdmin()
+                        .confirmTime(Instant.ofEpochMilli(getTrueMillis()).plus(ofDays(1)))))
+        .hasCauseInstanceOf(AdminException.class);
+
+    stopAllNodes();
+    WallClocks.jumpAllClocks(this, ofMinutes(120));
+    recoverCluster();
+    assertEntries("a");
+  }
+
+  @Test
+  void wrongStoredTimeIsLoweredOnceAllClocksAgree() {
+    WallClocks.jumpAllClocks(this, ofDays(1));
+    awaitResult(
+        cluster.getAdmin().confirmTime(Instant.ofEpochMilli(getTrueMillis()).plus(ofDays(1))));
+    WallClocks.jumpAllClocks(this, ofDays(-1));
+    awaitResult(
+        cluster.getAdmin().confirmTime(Instant.ofEpochMilli(getTrueMillis()).minus(ofDays(1))));
+    assertThat(getStepSeconds()).isPositive();
+
+    awaitResult(cluster.getAdmin().confirmTime(Instant.ofEpochMilli(getTrueMillis())));
+    runFor(ofSeconds(2));
+
+    assertThat(getStepSeconds()).isZero();
+    append("b");
+    assertThat(awaitResult(client.read(LOG, 2, 1)).entries().getFirst().timestampMillis())
+        .isLessThanOrEqualTo(getTrueMillis());
+    setExpiryIn(ofMinutes(60));
+    WallClocks.jumpAllClocks(this, ofMinutes(120));
+    assertEntries("a", "b");
   }
 
   @Test
