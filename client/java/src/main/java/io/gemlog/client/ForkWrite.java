@@ -7,53 +7,51 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
-import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogStart;
-import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.ReadRange;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
-import io.gemlog.protocol.snapshot.SnapshotCatalog;
-import io.gemlog.protocol.snapshot.SnapshotId;
-import io.gemlog.protocol.snapshot.SnapshotInfo;
-import java.nio.ByteBuffer;
+import io.gemlog.protocol.WriteOperation.Fork;
+import io.gemlog.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /**
  * Implements {@link ForkClient#fork}. A small fork is one write. A larger one is staged page by
- * page, each write conditional on a checksum of the entries before it. After a conflict, the copy
- * computes that checksum up to the target's end, and so continues any staged log that is a prefix
- * of its own. One step runs at a time. See journal/forks.md.
+ * page, each write conditional on the source and the entry before it. After a conflict, the copy
+ * reads that entry for the target's end, and so continues any staged log that is a prefix of its
+ * own. One step runs at a time. See journal/forks.md.
  */
 final class ForkWrite {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int PAGE_ENTRIES = 1 << 16;
+
+  /** Exceeds the properties that one write of a staged fork adds to a quota. */
+  private static final int WRITE_OVERHEAD_BYTES = 192;
 
   private final CompletableFuture<Acknowledgment> future;
   private final DefaultClient client;
   private final ForkRequest request;
   private final EntryBatch addedEntries;
   private final int pageBytes;
-  private final CRC32C checksum = new CRC32C();
-  private LogState source = LogState.NEVER_WRITTEN;
-  private long endNumber;
   private boolean needsSnapshot;
 
-  /** The last entry that {@link #checksum} covers. */
-  private long copiedNumber;
+  /** The size of the whole fork. It is measured only if a quota limits the target's bytes. */
+  private long totalBytes = Fork.UNKNOWN_BYTES;
 
   /** The end of the staged log, or -1 while the target is taken to be absent. */
   private long stagedNumber = -1;
+
+  private String stagingId = "";
+  private String expiryProof = "";
 
   ForkWrite(DefaultClient client, ClientEngine engine, ForkRequest request) {
     LogName.of(request.source()).validate();
@@ -94,125 +92,130 @@ final class ForkWrite {
   }
 
   private void readSource() {
-    continueAfter(client.getState(request.source(), LogStart.ALL_KEYS), this::planCopy);
+    continueAfter(
+        client.getState(request.source(), LogStart.ALL_KEYS),
+        state -> {
+          var plan = new ForkPlan(request, state);
+          needsSnapshot = plan.snapshot != null;
+          LogProperties expiry = state.properties().selectKeys(ForkProperties.EXPIRY_KEYS);
+          if (expiry.isEmpty()) {
+            copyNextPage(plan);
+          } else {
+            readExpiryProof(plan, expiry);
+          }
+        });
   }
 
-  private void planCopy(LogState state) {
-    LogCursor at = request.at();
-    source = state;
-    endNumber = at == null ? state.lastEntryNumber() : at.entryNumber();
-    copiedNumber = state.firstEntryNumber() - 1;
-    if (at != null && at.identity().isDeletedIn(state)) {
-      throw createRemoval(state);
-    }
-    checkArgument(state.exists(), "the source log=%s does not exist", request.source());
-    Limits.checkMinimum("entryNumber", endNumber, 0);
-    checkArgument(
-        endNumber <= state.lastEntryNumber(),
-        "entryNumber=%d is beyond lastEntryNumber=%d of log=%s",
-        endNumber,
-        state.lastEntryNumber(),
-        request.source());
-    if (endNumber < copiedNumber) {
-      throw createRemoval(state);
-    }
-    var catalog = new SnapshotCatalog(state.properties());
-    needsSnapshot =
-        switch (LogStart.of(state)) {
-          case START -> false;
-          case TRIMMED -> catalog.isSnapshotted();
-          case UNKNOWN ->
-              catalog.listUnnamedRows().stream()
-                  .anyMatch(row -> row.info().reachesEntry(state.firstEntryNumber()));
-        };
-    addToChecksum(state.firstEntryNumber());
-    if (needsSnapshot) {
-      continueAfter(findSnapshot(), info -> copyNextPage()); // Fails before it uses the target.
-    } else {
-      copyNextPage();
-    }
+  private void readExpiryProof(ForkPlan plan, LogProperties expiry) {
+    List<String> keys = new ArrayList<>(ForkProperties.EXPIRY_KEYS);
+    keys.add(ForkProperties.EXPIRY_PROOF);
+    continueAfter(
+        client.getState(request.source(), keys),
+        state -> {
+          expiryProof = state.properties().getValue(ForkProperties.EXPIRY_PROOF);
+          if (state.properties().selectKeys(ForkProperties.EXPIRY_KEYS).equals(expiry)) {
+            copyNextPage(plan);
+          } else if (!future.isDone()) {
+            readSource();
+          }
+        });
   }
 
-  private TrimmedException createRemoval(LogState state) {
-    String message =
-        "log=%s no longer has the entries of the fork: firstEntryNumber=%d"
-            .formatted(request.source(), state.firstEntryNumber());
-    return state.exists() && state.createdAfter() == source.createdAfter()
-        ? new TrimmedException(message, state.firstEntryNumber())
-        : new DeletedException(message, state.firstEntryNumber());
+  private long getNextNumber(ForkPlan plan) {
+    return stagedNumber < 0 ? plan.firstNumber : stagedNumber + 1;
   }
 
-  private void copyNextPage() {
+  private void copyNextPage(ForkPlan plan) {
+    readPage(plan, getNextNumber(plan), PAGE_ENTRIES, entries -> writeEntries(plan, entries));
+  }
+
+  /** Passes the first entries from {@code fromNumber} on, or none at the fork's end. */
+  private void readPage(
+      ForkPlan plan, long fromNumber, int maxEntries, Consumer<List<Entry>> next) {
     if (future.isDone()) {
       return;
     }
-    long limitNumber = copiedNumber < stagedNumber ? stagedNumber : endNumber;
-    if (copiedNumber == limitNumber) {
-      writeEntries(List.of());
+    if (fromNumber > plan.endNumber) {
+      next.accept(List.of());
       return;
     }
-    ReadRange range = ReadRange.ALL.withFrom(copiedNumber + 1).withBefore(limitNumber + 1);
+    ReadRange range = ReadRange.ALL.withFrom(fromNumber).withBefore(plan.endNumber + 1);
     continueAfter(
         client.readWithProperties(
-            request.source(), range, PAGE_ENTRIES, pageBytes, List.of(LifecycleProperties.CLOSED)),
-        this::handlePage);
+            request.source(), range, maxEntries, pageBytes, List.of(LifecycleProperties.CLOSED)),
+        page -> {
+          List<Entry> entries = page.entries();
+          if (entries.isEmpty() || entries.get(0).number() != fromNumber) {
+            throw plan.createRemoval(page.state());
+          }
+          // A page ends with the entry at which it reaches its size, and that may fill a batch.
+          boolean oversized =
+              entries.size() > 1 && Entry.getCostBytes(entries) > 2 * MAX_PAGE_BYTES;
+          next.accept(oversized ? entries.subList(0, entries.size() - 1) : entries);
+        });
   }
 
-  private void handlePage(LogSlice page) {
-    List<Entry> entries = page.entries();
-    if (entries.isEmpty() || entries.get(0).number() != copiedNumber + 1) {
-      throw createRemoval(page.state());
-    }
-    List<byte[]> payloads = entries.stream().map(Entry::data).toList();
-    if (copiedNumber < stagedNumber) {
-      advancePast(payloads);
-      copyNextPage();
-    } else {
-      // A page ends with the entry at which it reaches its size, and that may fill a batch.
-      boolean oversized = payloads.size() > 1 && Entry.getCostBytes(entries) > 2 * MAX_PAGE_BYTES;
-      writeEntries(oversized ? payloads.subList(0, payloads.size() - 1) : payloads);
-    }
-  }
-
-  private void advancePast(List<byte[]> payloads) {
-    for (byte[] payload : payloads) {
-      addToChecksum(payload.length);
-      checksum.update(payload);
-    }
-    copiedNumber += payloads.size();
-  }
-
-  private void addToChecksum(long value) {
-    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, value));
+  /** Adds the entries from {@code fromNumber} on to {@code bytes}, and then starts the copy. */
+  private void measureSource(ForkPlan plan, long fromNumber, long bytes) {
+    readPage(
+        plan,
+        fromNumber,
+        PAGE_ENTRIES,
+        entries -> {
+          long sum = bytes + WRITE_OVERHEAD_BYTES;
+          for (Entry entry : entries) {
+            sum += ByteWriter.getVarLongSize(entry.data().length) + entry.data().length;
+          }
+          if (entries.isEmpty()) {
+            totalBytes =
+                sum
+                    + addedEntries.encoded().length
+                    + plan.properties.estimateBytes()
+                    + (plan.snapshot == null
+                        ? 0
+                        : plan.snapshot.sizeBytes() + WRITE_OVERHEAD_BYTES);
+            copyNextPage(plan);
+          } else {
+            measureSource(plan, fromNumber + entries.size(), sum);
+          }
+        });
   }
 
   /** Writes the next inherited entries, and publishes the fork with them if all else fits. */
-  private void writeEntries(List<byte[]> payloads) {
-    WriteCondition condition = createCondition();
-    long firstNumber = copiedNumber + 1;
-    advancePast(payloads);
+  private void writeEntries(ForkPlan plan, List<Entry> entries) {
+    long firstNumber = getNextNumber(plan);
+    long lastNumber = firstNumber + entries.size() - 1;
+    List<byte[]> payloads = entries.stream().map(Entry::data).toList();
     boolean fits =
         payloads.isEmpty()
             || addedEntries.count() == 0
-            || addedEntries.getCostBytes() + EntryBatch.of(payloads).getCostBytes() <= pageBytes;
-    if (copiedNumber == endNumber && fits && !needsSnapshot) {
+            || addedEntries.getCostBytes() + Entry.getCostBytes(entries) <= pageBytes;
+    if (lastNumber == plan.endNumber && fits && !needsSnapshot) {
       List<byte[]> all = new ArrayList<>(payloads);
       all.addAll(addedEntries.asPayloads());
       var publication =
-          new WriteOperation.Fork(firstNumber, EntryBatch.of(all), "", getProperties());
-      submitWrite(condition, publication, this::complete);
-    } else if (payloads.isEmpty() && stagedNumber == endNumber) {
-      copySnapshot(condition);
+          new Fork(
+              firstNumber,
+              EntryBatch.of(all),
+              "",
+              plan.properties,
+              plan.firstNumber,
+              0,
+              expiryProof);
+      submitWrite(plan, publication, last -> complete(plan, last));
+    } else if (payloads.isEmpty() && stagedNumber == plan.endNumber) {
+      copySnapshot(plan);
     } else {
+      String id = plan.computeStagingId(entries.isEmpty() ? null : entries.get(entries.size() - 1));
+      EntryBatch batch = EntryBatch.of(payloads);
+      long remainingBytes = stagedNumber < 0 ? Math.max(0, totalBytes - batch.encoded().length) : 0;
+      // The first write is refused for whatever would refuse the last.
+      LogProperties properties = stagedNumber < 0 ? plan.properties : LogProperties.EMPTY;
       var page =
-          new WriteOperation.Fork(
-              firstNumber, EntryBatch.of(payloads), formatChecksum(), LogProperties.EMPTY);
-      submitWrite(condition, page, written -> continueStaged(copiedNumber));
+          new Fork(
+              firstNumber, batch, id, properties, plan.firstNumber, remainingBytes, expiryProof);
+      submitWrite(plan, page, written -> continueStaged(plan, lastNumber, id));
     }
-  }
-
-  private String formatChecksum() {
-    return Long.toHexString(checksum.getValue());
   }
 
   private WriteCondition createCondition() {
@@ -220,43 +223,41 @@ final class ForkWrite {
         ? new WriteCondition(
             WriteCondition.ANY_ENTRY_NUMBER, WriteCondition.Existence.ABSENT, LogProperties.EMPTY)
         : new WriteCondition(
-            WriteCondition.ANY_ENTRY_NUMBER,
+            stagedNumber,
             WriteCondition.Existence.PRESENT,
-            LogProperties.of(Map.of(ForkProperties.STAGED, formatChecksum())));
+            LogProperties.of(Map.of(ForkProperties.STAGED, stagingId)));
   }
 
-  /** An expiry of the fork's own replaces both kinds of the source's. */
-  private LogProperties getProperties() {
-    LogProperties inherited =
-        source
-            .properties()
-            .selectKeys(ForkProperties.INHERITED_KEYS)
-            .merge(LogStart.of(source).toUpdate(source.firstEntryNumber()));
-    List<String> expiryKeys =
-        List.of(LifecycleProperties.TTL_SECONDS, LifecycleProperties.EXPIRES_AT_MILLIS);
-    if (!request.propertyUpdates().selectKeys(expiryKeys).isEmpty()) {
-      inherited =
-          inherited.merge(LogProperties.of(Map.of(expiryKeys.get(0), "", expiryKeys.get(1), "")));
-    }
-    return inherited.merge(request.propertyUpdates());
-  }
-
-  private void continueStaged(long lastEntryNumber) {
+  private void continueStaged(ForkPlan plan, long lastEntryNumber, String id) {
     stagedNumber = lastEntryNumber;
-    copyNextPage();
+    stagingId = id;
+    copyNextPage(plan);
   }
 
-  private void submitWrite(
-      WriteCondition condition, WriteOperation operation, Consumer<Acknowledgment> next) {
+  private void submitWrite(ForkPlan plan, WriteOperation operation, Consumer<Acknowledgment> next) {
+    boolean isUnmeasured =
+        operation instanceof Fork fork
+            && fork.remainingBytes() > 0
+            && totalBytes == Fork.UNKNOWN_BYTES;
+    boolean storesSnapshot = operation instanceof WriteOperation.PutSnapshot;
     client
-        .submitWrite(request.target(), condition, operation)
+        .submitWrite(request.target(), createCondition(), operation)
         .handle(
             (acknowledgment, failure) -> {
               if (failure == null) {
                 next.accept(acknowledgment);
               } else if (failure instanceof ConflictException conflict
                   && !(conflict instanceof FencedException)) {
-                handleConflict(conflict.getLastEntryNumber());
+                if (storesSnapshot) {
+                  copyNextPage(
+                      plan); // An earlier call has stored one, or the publication fails too.
+                } else {
+                  handleConflict(plan, conflict.getLastEntryNumber());
+                }
+              } else if (isUnmeasured
+                  && failure instanceof RejectedException rejection
+                  && rejection.getReason() == Reason.QUOTA_EXCEEDED) {
+                measureSource(plan, plan.firstNumber, 0);
               } else {
                 reportFailure(failure);
               }
@@ -266,65 +267,57 @@ final class ForkWrite {
   }
 
   /** An earlier or a concurrent call may have staged the entries through {@code lastNumber}. */
-  private void handleConflict(long lastNumber) {
+  private void handleConflict(ForkPlan plan, long lastNumber) {
     if (lastNumber <= stagedNumber
-        || lastNumber < source.firstEntryNumber() - 1
-        || lastNumber > endNumber) {
+        || lastNumber < plan.firstNumber - 1
+        || lastNumber > plan.endNumber) {
       throw new ConflictException(
           "log=%s exists, is being written, or has used entry numbers through %d"
               .formatted(request.target(), lastNumber),
           lastNumber);
     }
-    if (lastNumber < copiedNumber) {
-      checksum.reset();
-      addToChecksum(source.firstEntryNumber());
-      copiedNumber = source.firstEntryNumber() - 1;
+    if (lastNumber < plan.firstNumber) {
+      continueStaged(plan, lastNumber, plan.computeStagingId(null));
+    } else {
+      readPage(
+          plan,
+          lastNumber,
+          1,
+          last -> continueStaged(plan, lastNumber, plan.computeStagingId(last.get(0))));
     }
-    continueStaged(lastNumber);
   }
 
-  /**
-   * Returns the lowest unnamed snapshot that stands for the entries that the source has trimmed.
-   */
-  private CompletableFuture<SnapshotInfo> findSnapshot() {
-    return client
-        .listSnapshots(request.source())
-        .thenApply(
-            snapshots ->
-                snapshots.stream()
-                    .filter(info -> info.name().isEmpty() && info.entryNumber() <= endNumber)
-                    .filter(info -> info.reachesEntry(source.firstEntryNumber()))
-                    .findFirst()
-                    .orElseThrow(this::createSnapshotFailure));
-  }
-
-  private TrimmedException createSnapshotFailure() {
-    return new TrimmedException(
-        "log=%s has no snapshot for its trimmed entries at or before entryNumber=%d"
-            .formatted(request.source(), endNumber),
-        source.firstEntryNumber());
-  }
-
-  private void copySnapshot(WriteCondition condition) {
+  private void copySnapshot(ForkPlan plan) {
     continueAfter(
-        findSnapshot().thenCompose(info -> client.getSnapshot(request.source(), info.getId())),
+        client
+            .listSnapshots(request.source())
+            .thenCompose(
+                all -> client.getSnapshot(request.source(), plan.selectSnapshot(all).getId())),
         found -> {
-          Snapshot snapshot = found.orElseThrow(this::createSnapshotFailure);
+          Snapshot snapshot = found.orElseThrow(plan::createSnapshotFailure);
           var put =
               new WriteOperation.PutSnapshot(
-                  new SnapshotId("", snapshot.info().entryNumber()),
+                  snapshot.info().getId(),
                   /* confirmed= */ false,
                   EntryBatch.of(List.of(snapshot.data())),
                   /* importedMillis= */ null);
           needsSnapshot = false;
-          submitWrite(condition, put, stored -> copyNextPage());
+          // The snapshot could be that of a later log with the source's name.
+          continueAfter(
+              client.getState(request.source(), List.of(LifecycleProperties.CLOSED)),
+              state -> {
+                if (!plan.isSource(state)) {
+                  throw plan.createRemoval(state);
+                }
+                submitWrite(plan, put, stored -> copyNextPage(plan));
+              });
         });
   }
 
-  private void complete(Acknowledgment last) {
+  private void complete(ForkPlan plan, Acknowledgment last) {
     future.complete(
         new Acknowledgment(
-            source.firstEntryNumber(),
+            plan.firstNumber,
             last.lastEntryNumber(),
             last.copyCount(),
             last.cursor(),

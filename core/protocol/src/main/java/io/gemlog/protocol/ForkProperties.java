@@ -2,6 +2,7 @@ package io.gemlog.protocol;
 
 import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -10,8 +11,23 @@ import java.util.Map;
  * stored like any log, and clients see its name as absent. See journal/forks.md.
  */
 public final class ForkProperties {
-  /** Marks a staged log. The value is a checksum of its entries so far. */
+  /**
+   * Marks a staged log. The value identifies its source and its last entry, or is {@link
+   * #DISCARDED} or {@link #FENCED}.
+   */
   public static final String STAGED = "gemlog-staged";
+
+  /** Marks an absent name whose last entry numbers no client has seen. */
+  public static final String DISCARDED = "discarded";
+
+  /** Marks an empty staged log, by which the fence of an absent name counts against a quota. */
+  public static final String FENCED = "fenced";
+
+  /** What the condition of a delete expects in order to remove any staged log. */
+  public static final LogProperties ANY_STAGED = LogProperties.of(Map.of(STAGED, "*"));
+
+  /** The sequence of a staged name's last visible change. */
+  public static final String STAGED_AFTER = "gemlog-staged-after";
 
   /**
    * Marks a source or a fork whose relatives the HTTP API has recorded. A deleted name has it while
@@ -19,17 +35,27 @@ public final class ForkProperties {
    */
   public static final String LINKED = "gemlog-fork-linked";
 
-  /** What a fork takes from its source, and so what creating one may set without {@code manage}. */
+  /** Marks a name that was deleted and reserved, so that a condition can exclude it. */
+  public static final String RESERVED = "gemlog-fork-reserved";
+
+  public static final LogProperties UNRESERVED = LogProperties.of(Map.of(RESERVED, ""));
+
+  /** What a fork takes from its source, and may set without {@code manage}. */
   public static final List<String> INHERITED_KEYS =
       List.of(
           PropertySummary.MEDIA_TYPE,
           PropertySummary.MEDIA_TYPE_PARAMETERS,
-          LifecycleProperties.TTL_SECONDS,
-          LifecycleProperties.EXPIRES_AT_MILLIS,
           SnapshotCatalog.SNAPSHOTTED,
           LogStart.KEY);
 
-  /** The names of a log's latest forks, which a closed log accepts too. */
+  /** What a fork takes from its source too, but may set only with an {@link #EXPIRY_PROOF}. */
+  public static final List<String> EXPIRY_KEYS =
+      List.of(LifecycleProperties.TTL_SECONDS, LifecycleProperties.EXPIRES_AT_MILLIS);
+
+  /** No log stores this key. A read that selects it gets a server's proof of the log's expiry. */
+  public static final String EXPIRY_PROOF = "gemlog-expiry-proof";
+
+  /** Starts the keys of the lists of a log's forks, which a closed log accepts too. */
   public static final String FORKS = "gemlog-forks";
 
   /** The position in a fork's source, a line feed and the source's name. */
@@ -54,26 +80,42 @@ public final class ForkProperties {
 
   /** Returns the state that clients see: for a staged log, that of its name before it. */
   public static LogState hideIfStaged(LogState state) {
-    return isStaged(state.properties())
-        ? LogState.ofDeleted(state.createdAfter())
-            .withProperties(WriterFence.toProperty(state.getWriterEpoch()))
-        : state;
+    if (!isStaged(state.properties())) {
+      return state;
+    }
+    LogProperties epoch = WriterFence.toProperty(state.getWriterEpoch());
+    return LogState.ofDeleted(state.createdAfter())
+        .withProperties(epoch.merge(selectLinks(state.properties())));
   }
 
-  /** Returns the updates that stage a log with {@code checksum}, or publish it if that is empty. */
-  static LogProperties toStagingUpdates(String checksum) {
-    String ttlSeconds = checksum.isEmpty() ? "" : Long.toString(STAGING_TTL.toSeconds());
-    return LogProperties.of(Map.of(STAGED, checksum, LifecycleProperties.TTL_SECONDS, ttlSeconds));
+  /** Returns the updates that stage a log with {@code value}, or publish it if that is empty. */
+  public static LogProperties toStagingUpdates(String value) {
+    return LogProperties.of(
+        value.isEmpty()
+            ? Map.of(
+                STAGED, "", STAGED_AFTER, "", RESERVED, "", LifecycleProperties.TTL_SECONDS, "")
+            : Map.of(
+                STAGED,
+                value,
+                LifecycleProperties.TTL_SECONDS,
+                Long.toString(STAGING_TTL.toSeconds())));
+  }
+
+  /** Returns the properties that relate a name to its forks and its source. */
+  public static LogProperties selectLinks(LogProperties properties) {
+    List<String> keys = new ArrayList<>(properties.listKeys(FORKS, Integer.MAX_VALUE));
+    keys.addAll(List.of(LINKED, RESERVED, ORIGIN));
+    return properties.selectKeys(keys);
   }
 
   static boolean onlyLinksForks(LogProperties updates) {
     return updates.getKeyCount() == 2
-        && updates.selectKeys(List.of(FORKS, LINKED)).getKeyCount() == 2;
+        && updates.getValueBytes(LINKED) > 0
+        && !updates.listKeys(FORKS, 1).isEmpty();
   }
 
   static boolean mayOutliveLog(LogProperties kept) {
-    return kept.getValueBytes(LINKED) > 0
-        && kept.selectKeys(List.of(FORKS, LINKED, ORIGIN)).equals(kept);
+    return kept.getValueBytes(LINKED) > 0 && selectLinks(kept).equals(kept);
   }
 
   public static boolean isLinked(LogState state) {

@@ -33,7 +33,12 @@ public final class PropertySummary {
       Stream.of(
               KEYS,
               LifecycleProperties.KEYS,
-              List.of(WriterFence.KEY, ForkProperties.STAGED, LogStart.KEY))
+              List.of(
+                  WriterFence.KEY,
+                  ForkProperties.STAGED,
+                  ForkProperties.STAGED_AFTER,
+                  ForkProperties.RESERVED,
+                  LogStart.KEY))
           .flatMap(List::stream)
           .distinct()
           .sorted()

@@ -63,7 +63,10 @@ public sealed interface WriteOperation {
               reader.readVarLong(),
               EntryBatch.readFrom(reader),
               reader.readString(),
-              LogProperties.readFrom(reader));
+              LogProperties.readFrom(reader),
+              reader.getVersion() >= 4 ? reader.readVarLong() : 0,
+              reader.getVersion() >= 4 ? reader.readVarLong() : 0,
+              reader.getVersion() >= 4 ? reader.readString() : "");
       case Import.TAG ->
           new Import(reader.readVarLong(), reader.readLong(), EntryBatch.readFrom(reader));
       case PutSnapshot.TAG ->
@@ -190,23 +193,36 @@ public sealed interface WriteOperation {
    * ForkProperties staged} one. It needs version 3.
    *
    * @param stagedChecksum leaves the log staged, or publishes it if empty
+   * @param propertyUpdates are only checked while the log stays staged
+   * @param firstRetainedNumber the first entry that a continued fork is to have, or 0 for any
+   * @param remainingBytes the size of the fork's later writes, which must fit the quotas too
+   * @param expiryProof the source's {@link ForkProperties#EXPIRY_PROOF}, or empty
    */
   record Fork(
       long firstEntryNumber,
       EntryBatch entries,
       String stagedChecksum,
-      LogProperties propertyUpdates)
+      LogProperties propertyUpdates,
+      long firstRetainedNumber,
+      long remainingBytes,
+      String expiryProof)
       implements WriteOperation {
     private static final int TAG = 8;
     private static final int MAX_CHECKSUM_CHARACTERS = 64;
+    private static final int MAX_PROOF_CHARACTERS = 512;
+
+    /** The {@link #remainingBytes} of a source that has not been measured. No quota admits it. */
+    public static final long UNKNOWN_BYTES = 1L << 61;
 
     @Override
     public void validate() {
+      Limits.checkLimit("firstRetainedNumber", firstRetainedNumber, firstEntryNumber);
+      Limits.checkMinimum("remainingBytes", remainingBytes, 0);
+      Limits.checkLimit("remainingBytes", remainingBytes, UNKNOWN_BYTES);
       Limits.checkLimit("firstEntryNumber", firstEntryNumber, Import.MAX_FIRST_ENTRY_NUMBER);
       Limits.checkLimit("checksum characters", stagedChecksum.length(), MAX_CHECKSUM_CHARACTERS);
       new Append(entries, propertyUpdates).validate();
-      checkArgument(
-          stagedChecksum.isEmpty() || propertyUpdates.isEmpty(), "a staged fork has no properties");
+      Limits.checkLimit("proof characters", expiryProof.length(), MAX_PROOF_CHARACTERS);
     }
 
     @Override
@@ -224,22 +240,31 @@ public sealed interface WriteOperation {
       return state.exists()
           ? ForkProperties.isStaged(state.properties())
               && firstEntryNumber == state.lastEntryNumber() + 1
+              && (firstRetainedNumber == 0 || firstRetainedNumber >= state.firstEntryNumber())
           : firstEntryNumber > state.lastEntryNumber();
     }
 
     @Override
     public Change toChange(LogName name, LogState state, long timestampMillis) {
-      LogProperties updates =
-          state.exists() || !stagedChecksum.isEmpty()
-              ? ForkProperties.toStagingUpdates(stagedChecksum).addUpdates(propertyUpdates)
-              : propertyUpdates;
+      LogProperties updates = ForkProperties.toStagingUpdates(stagedChecksum);
+      if (stagedChecksum.isEmpty()) {
+        updates = state.exists() ? updates.addUpdates(propertyUpdates) : propertyUpdates;
+      }
       return new LogChange.Append(name, firstEntryNumber, timestampMillis, entries, updates);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
       entries.writeTo(writer.writeByte(TAG).writeVarLong(firstEntryNumber));
-      propertyUpdates.writeTo(writer.writeString(stagedChecksum));
+      boolean omitsProperties = writer.getVersion() < 4 && !stagedChecksum.isEmpty();
+      (omitsProperties ? LogProperties.EMPTY : propertyUpdates)
+          .writeTo(writer.writeString(stagedChecksum));
+      if (writer.getVersion() >= 4) {
+        writer
+            .writeVarLong(firstRetainedNumber)
+            .writeVarLong(remainingBytes)
+            .writeString(expiryProof);
+      }
     }
   }
 
@@ -361,7 +386,7 @@ public sealed interface WriteOperation {
       LogProperties update = WriterFence.toProperty(epoch);
       return state.exists()
           ? new Append(EntryBatch.EMPTY, update).toChange(name, state, timestampMillis)
-          : new LogChange.Reset(name, state.withProperties(update));
+          : new LogChange.Reset(name, state.withProperties(state.properties().merge(update)));
     }
 
     @Override

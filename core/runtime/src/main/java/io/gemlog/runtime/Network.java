@@ -3,6 +3,7 @@ package io.gemlog.runtime;
 import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.runtime.security.ClientTls;
 import java.io.IOException;
@@ -37,6 +38,11 @@ public interface Network {
 
   /** Sends from the bound UDP port. A datagram may be lost, duplicated or reordered. */
   void sendDatagram(Address address, Message message);
+
+  /** Returns what this node's clients need to inherit the expiry in {@code properties}, if any. */
+  default String createExpiryProof(LogProperties properties) {
+    return "";
+  }
 
   /** Hints that {@code address} does not respond, so its host may have a new IP address. */
   default void refreshAddress(Address address) {}

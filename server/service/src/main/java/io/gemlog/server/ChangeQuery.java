@@ -3,6 +3,7 @@ package io.gemlog.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gemlog.protocol.ForkProperties;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
@@ -191,7 +192,7 @@ final class ChangeQuery implements ReadCallback, ListingQueue.Listing {
     List<ChangedLog> changes = new ArrayList<>(page.names().size());
     for (LogName name : page.names()) {
       LogState state = shard.getSealedLogs().getLogState(name);
-      if (state.exists() || isDeletedSincePosition(name, state)) {
+      if (state.exists() || isDeletedSincePosition(name)) {
         changes.add(ChangedLog.of(name, state));
       }
     }
@@ -199,11 +200,15 @@ final class ChangeQuery implements ReadCallback, ListingQueue.Listing {
     sendResult(changes, next, /* needsScan= */ next.scan() != null);
   }
 
-  /** A name that only a staged fork has used is no change yet. */
-  private boolean isDeletedSincePosition(LogName name, LogState state) {
-    return shard.getStorage().getLogSequence(name) > position.sequence()
-        && (state.lastEntryNumber() > 0
-            || !ForkProperties.isStaged(shard.getStorage().getLogState(name).properties()));
+  /** The writes of a staged fork are no change yet. */
+  private boolean isDeletedSincePosition(LogName name) {
+    LogState stored = shard.getStorage().getLogState(name);
+    long sequence =
+        ForkProperties.isStaged(stored.properties())
+            ? LifecycleProperties.getNumber(stored, ForkProperties.STAGED_AFTER)
+            : -1;
+    return (sequence < 0 ? shard.getStorage().getLogSequence(name) : sequence)
+        > position.sequence();
   }
 
   private void sendResult(List<ChangedLog> changes, FeedPosition next, boolean needsScan) {

@@ -33,6 +33,9 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
 
   private @Nullable NameRange sortedRange;
 
+  /** Ends the latest page without a visible log. */
+  private @Nullable LogName omittedName;
+
   ListQuery(ClientSession session, ShardService shard, ListingQueue queue, ListLogs request) {
     this.session = session;
     this.shard = shard;
@@ -48,7 +51,8 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
     sortedRange =
         after == null || request.includeDeleted()
             ? null
-            : new NameRange(request.prefix(), after, scanLimit);
+            : new NameRange(
+                request.prefix(), omittedName == null ? after : omittedName.toString(), scanLimit);
   }
 
   int getMaxNames() {
@@ -131,7 +135,8 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
     } else if (request.includeDeleted()) {
       storage.listNames(request.prefix(), request.afterName(), scanLimit, hashOrderCallback);
     } else {
-      storage.listLogs(request.prefix(), request.afterName(), scanLimit, hashOrderCallback);
+      LogName afterName = omittedName == null ? request.afterName() : omittedName;
+      storage.listLogs(request.prefix(), afterName, scanLimit, hashOrderCallback);
     }
   }
 
@@ -162,7 +167,7 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
 
   /**
    * Omits the expired logs and the staged forks. An empty page would not advance the client's
-   * cursor, so the query then scans again.
+   * cursor, so the query then continues after it.
    */
   private void sendSurvivingNames(NameRange.Page page) {
     List<LogName> names =
@@ -170,6 +175,7 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
             .filter(name -> shard.getSealedLogs().getLogState(name).exists())
             .toList();
     if (names.isEmpty() && !page.last()) {
+      omittedName = page.names().getLast();
       setScanLimit(Math.min(SCAN_GROWTH_FACTOR * scanLimit, MAX_PAGE_NAMES));
       queue.addQuery(this);
     } else {

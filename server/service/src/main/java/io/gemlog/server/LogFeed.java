@@ -11,7 +11,6 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.FairTask;
 import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.storage.EntryRequest;
-import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -135,12 +134,12 @@ final class LogFeed extends FairTask {
     copySubscriptions().forEach(Subscription::endWithRedirect);
   }
 
-  /** {@code change} is the latest that {@code storage} shows. */
-  void onCommit(LogChange change, ShardStorage storage) {
+  /** {@code change} has resulted in {@code state}. */
+  void onCommit(LogChange change, LogState state) {
     boolean onlyAddsEntries =
         change instanceof LogChange.Append append && append.propertyUpdates().isEmpty();
     if ((onlyAddsEntries ? appendDependentCount : conditionalCount) > 0) {
-      endViolatedSubscriptions(change, storage.getLogState(change.name()));
+      endViolatedSubscriptions(change, state);
     }
     if (change instanceof LogChange.Reset reset && !reset.state().exists()) {
       for (Subscription subscription : copySubscriptions()) {

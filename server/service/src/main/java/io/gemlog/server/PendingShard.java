@@ -9,6 +9,9 @@ import io.gemlog.server.tenant.TenantShard;
 import io.gemlog.storage.NameRange;
 import io.gemlog.storage.ShardStorage;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Shows a {@link PendingTail} to the quotas and prefix deletions. Owned by the loop. */
 final class PendingShard implements TenantShard {
@@ -41,7 +44,33 @@ final class PendingShard implements TenantShard {
 
   @Override
   public void listLogs(NameRange range, ShardStorage.Callback<NameRange.Page> callback) {
-    services.listings.addQuery(new PageListing(range, callback));
+    ShardStorage storage = primary.getStorage();
+    services.listings.addQuery(
+        new PageListing(
+            () -> storage.findSortedLogsInMemory(range),
+            onScanned -> storage.scanSortedLogs(range, onScanned),
+            callback));
+  }
+
+  @Override
+  public void listNames(
+      String prefix,
+      @Nullable LogName afterName,
+      int maxNames,
+      ShardStorage.Callback<NameRange.Page> callback) {
+    Consumer<ShardStorage.Callback<NameRange.Page>> scan =
+        onScanned ->
+            primary
+                .getStorage()
+                .listNames(
+                    prefix,
+                    afterName,
+                    maxNames,
+                    onScanned.withResultHandler(
+                        names ->
+                            onScanned.onResult(
+                                new NameRange.Page(names, names.size() < maxNames))));
+    services.listings.addQuery(new PageListing(() -> null, scan, callback));
   }
 
   @Override
@@ -56,11 +85,16 @@ final class PendingShard implements TenantShard {
   }
 
   private final class PageListing implements ListingQueue.Listing {
-    private final NameRange range;
+    private final Supplier<NameRange.@Nullable Page> memorySearch;
+    private final Consumer<ShardStorage.Callback<NameRange.Page>> scan;
     private final ShardStorage.Callback<NameRange.Page> callback;
 
-    PageListing(NameRange range, ShardStorage.Callback<NameRange.Page> callback) {
-      this.range = range;
+    PageListing(
+        Supplier<NameRange.@Nullable Page> memorySearch,
+        Consumer<ShardStorage.Callback<NameRange.Page>> scan,
+        ShardStorage.Callback<NameRange.Page> callback) {
+      this.memorySearch = memorySearch;
+      this.scan = scan;
       this.callback = callback;
     }
 
@@ -70,7 +104,7 @@ final class PendingShard implements TenantShard {
         callback.onUnavailable("the primary has stopped");
         return true;
       }
-      NameRange.Page page = primary.getStorage().findSortedLogsInMemory(range);
+      NameRange.Page page = memorySearch.get();
       if (page != null) {
         callback.onResult(page);
       }
@@ -79,23 +113,20 @@ final class PendingShard implements TenantShard {
 
     @Override
     public void scanStorage(Runnable onFinished) {
-      primary
-          .getStorage()
-          .scanSortedLogs(
-              range,
-              new ShardStorage.Callback<>() {
-                @Override
-                public void onResult(NameRange.Page page) {
-                  onFinished.run();
-                  callback.onResult(page);
-                }
+      scan.accept(
+          new ShardStorage.Callback<>() {
+            @Override
+            public void onResult(NameRange.Page page) {
+              onFinished.run();
+              callback.onResult(page);
+            }
 
-                @Override
-                public void onUnavailable(String reason) {
-                  onFinished.run();
-                  callback.onUnavailable(reason);
-                }
-              });
+            @Override
+            public void onUnavailable(String reason) {
+              onFinished.run();
+              callback.onUnavailable(reason);
+            }
+          });
     }
 
     @Override

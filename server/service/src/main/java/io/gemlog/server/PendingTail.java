@@ -9,13 +9,13 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
-import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.replication.Primary;
 import io.gemlog.server.tenant.ShardTenants;
 import io.gemlog.storage.ClientSessions;
@@ -73,16 +73,26 @@ final class PendingTail {
         entryClock.readClock()
             && write.operation().entries().count() > 0
             && entryClock.needsLastEntry(write.name(), getPendingState(write.name()));
-    return !needsLastEntry && hasProperties(write);
+    return !needsLastEntry && hasProperties(write) && findUncomparedRow(write) == null;
   }
 
   /** Reads from the disk a part of what {@code write}, which is not ready, needs. */
   void loadState(Write write, ShardStorage.Callback<LogName> callback) {
-    if (hasProperties(write)) {
-      entryClock.loadLastEntry(write.name(), callback);
-    } else {
+    if (!hasProperties(write)) {
       storage.loadProperties(write.name(), callback);
+    } else if (findUncomparedRow(write) instanceof SnapshotCatalog.Row row
+        && write.operation() instanceof WriteOperation.PutSnapshot put) {
+      slots.compareBytes(write.name(), row, put, callback);
+    } else {
+      entryClock.loadLastEntry(write.name(), callback);
     }
+  }
+
+  /** Returns the snapshot that {@code write} may repeat, if its bytes must be read to know. */
+  private SnapshotCatalog.@Nullable Row findUncomparedRow(Write write) {
+    return write.operation() instanceof WriteOperation.PutSnapshot put && !isSealed(write.name())
+        ? slots.findUncomparedRow(write.name(), requireNonNull(findWriteState(write)), put)
+        : null;
   }
 
   private boolean hasProperties(Write write) {
@@ -128,37 +138,20 @@ final class PendingTail {
     return expiry.isExpired(name, state);
   }
 
-  /** Returns the state against which to decide a write that {@link #isReady}. */
+  /** Returns the stored state of the log of a write that {@link #isReady}, which may be staged. */
   LogState prepareState(Write write) {
     LogName name = write.name();
     LogState state = isSealed(name) ? getPendingState(name) : deleteIfExpired(name);
-    if (ForkProperties.isStaged(state.properties()) && !isSealed(name) && !belongsToFork(write)) {
-      return prepareStagedName(write, state);
-    }
     return PropertySummary.isPartial(state.properties())
         ? requireNonNull(findWriteState(write))
         : state;
   }
 
-  private static boolean belongsToFork(Write write) {
-    return write.operation() instanceof WriteOperation.Fork
-        || ForkProperties.isStaged(write.condition().expectedProperties());
-  }
-
-  /** A write that may change the absent name deletes the staged fork, so no fork blocks a name. */
-  private LogState prepareStagedName(Write write, LogState staged) {
-    LogState absent = ForkProperties.hideIfStaged(staged);
-    WriteCondition condition = write.condition();
-    // A producer's gap can change an absent log although the condition is false.
-    boolean mayChange =
-        condition.isSatisfiedBy(absent)
-            || (!write.order().isEmpty()
-                && condition.existence() != WriteCondition.Existence.PRESENT);
-    if (!mayChange || write.isFencedBy(absent)) {
-      return absent;
-    }
-    appendDelete(write.name());
-    return getPendingState(write.name());
+  /** Returns at least the sequence of the log's last change, and 0 if it has none. */
+  long getLogSequence(LogName name) {
+    return pendingLogs.findState(name) == null
+        ? storage.getLogSequence(name)
+        : storage.getLastSequence();
   }
 
   /** Returns why the properties of {@code state} cannot be retained now, or null. */
@@ -233,13 +226,31 @@ final class PendingTail {
 
   /** Deletes a log, if it exists, whatever its writer epoch. The shard must not be sealed. */
   void appendDelete(LogName name) {
+    removeLostStagedLog(name);
     LogState state = getPendingState(name);
-    if (state.exists()) {
-      List<LogChange> slotDeletes = createSlotDeletes(name, state);
+    if (state.exists()
+        || ForkProperties.isLinked(state)
+        || ForkProperties.isStaged(state.properties())) {
       LogState deleted = isSealed(name) ? sealedLogs.getDeletedState(name) : state.toDeleted();
-      LogChange deletion = new LogChange.Reset(name, deleted);
-      recordChange(deletion, state, deletion.applyTo(state), /* resetTtl= */ false);
-      appendRecord(null, deletion, slotDeletes);
+      appendReset(new LogChange.Reset(name, deleted), state);
+    }
+  }
+
+  /** Appends a record without a receipt. If it removes the log, it deletes its slots too. */
+  void appendReset(LogChange.Reset reset, LogState previous) {
+    List<LogChange> slotDeletes =
+        reset.state().exists() ? List.of() : createSlotDeletes(reset.name(), previous);
+    recordChange(reset, previous, reset.applyTo(previous), /* resetTtl= */ false);
+    appendRecord(null, reset, slotDeletes);
+  }
+
+  /** Frees the storage of a staged log that an accepted loss has made absent. */
+  private void removeLostStagedLog(LogName name) {
+    if (sealedLogs.hasLostStagedLog(name) && pendingLogs.findState(name) == null) {
+      var deletion = new LogChange.Reset(name, sealedLogs.getDeletedState(name));
+      long sequence =
+          appendRecord(null, deletion, slots.createDeletes(name, /* sealed= */ true)).sequence();
+      pendingLogs.putState(name, sequence, deletion.state());
     }
   }
 
@@ -265,9 +276,10 @@ final class PendingTail {
 
   /** Returns the state of a log at the pending tail, after deleting the log if it has expired. */
   private LogState deleteIfExpired(LogName name) {
+    removeLostStagedLog(name);
     LogState state = getPendingState(name);
-    if (expiry.isExpired(name, state)
-        && new WriteOperation.Delete().toChange(name, state, 0) instanceof LogChange deletion) {
+    if (state.exists() && expiry.isExpired(name, state)) {
+      LogChange deletion = new LogChange.Reset(name, StagingRules.toExpired(state));
       LOGGER.debug("Deleting the expired log={}", name);
       long sequence = appendRecord(null, deletion, createSlotDeletes(name, state)).sequence();
       tenants.recordChange(deletion, state, deletion.applyTo(state));

@@ -10,7 +10,6 @@ import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.ReadRange;
-import io.gemlog.protocol.WriterFence;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.ReadResult;
@@ -18,6 +17,7 @@ import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.SealedReadResult;
 import io.gemlog.storage.ShardStorage;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the state of a log and a range of its entries. */
@@ -126,13 +126,25 @@ final class ReadQuery extends Query<List<Entry>> {
       return LogProperties.EMPTY;
     }
     List<String> keys = request.propertyKeys();
-    LogProperties summary = shard.getStorage().getLogState(request.name()).properties();
-    if (ForkProperties.isStaged(summary)) {
-      return summary.selectKeys(List.of(WriterFence.KEY));
+    LogState stored = shard.getStorage().getLogState(request.name());
+    LogProperties summary = stored.properties();
+    LogProperties properties =
+        !keys.isEmpty() && PropertySummary.coversKeys(summary, keys)
+            ? summary
+            : shard.getStorage().findProperties(request.name());
+    if (properties == null) {
+      return null;
     }
-    return !keys.isEmpty() && PropertySummary.coversKeys(summary, keys)
-        ? summary
-        : shard.getStorage().findProperties(request.name());
+    LogState visible = ForkProperties.hideIfStaged(stored.withProperties(properties));
+    if (keys.contains(ForkProperties.EXPIRY_PROOF)) {
+      String proof = shard.createExpiryProof(visible.properties());
+      return visible
+          .properties()
+          .merge(LogProperties.of(Map.of(ForkProperties.EXPIRY_PROOF, proof)));
+    }
+    return keys.isEmpty()
+        ? SnapshotSlots.omitRowsWithoutBytes(shard.getStorage(), request.name(), visible)
+        : visible.properties();
   }
 
   /**

@@ -45,7 +45,17 @@ public final class SealedLogs {
   }
 
   public boolean isSealed(LogName name) {
-    return predatesSeal(name) && (!lossAccepted || storage.getLogState(name).exists());
+    return predatesSeal(name) && (!lossAccepted || getStoredState(name).exists());
+  }
+
+  /** A salvage cannot tell whether it lost a fork's publication, and the copy may be partial. */
+  private LogState getStoredState(LogName name) {
+    return ForkProperties.hideIfStaged(storage.getLogState(name));
+  }
+
+  /** Returns whether the storage has a staged log whose name counts as deleted after a loss. */
+  boolean hasLostStagedLog(LogName name) {
+    return predatesSeal(name) && !isSealed(name) && storage.getLogState(name).exists();
   }
 
   /** Returns whether a listing may lack logs whose loss no operator has accepted. */
@@ -58,10 +68,9 @@ public final class SealedLogs {
     return recoveries.getSeal().isAfter(mark.getPosition());
   }
 
-  /** Returns the committed state that clients see. A sealed log may have lost its publication. */
+  /** Returns the committed state that clients see. */
   public LogState getLogState(LogName name) {
-    LogState state = getStateWithStaging(name);
-    return predatesSeal(name) ? state : ForkProperties.hideIfStaged(state);
+    return ForkProperties.hideIfStaged(getStateWithStaging(name));
   }
 
   /** Returns the committed state that the primary sees, which may be that of a staged fork. */
@@ -71,7 +80,9 @@ public final class SealedLogs {
     }
     // A delete of format 2 has stored no createdAfter.
     LogState state = storage.getLogState(name);
-    return state.exists() || state.lastEntryNumber() == 0
+    return state.exists()
+            || state.lastEntryNumber() == 0
+            || ForkProperties.isStaged(state.properties())
         ? state
         : state.toDeleted().withProperties(state.properties());
   }
@@ -86,7 +97,7 @@ public final class SealedLogs {
       int maxEntries,
       int maxBytes,
       ShardStorage.Callback<List<Entry>> callback) {
-    LogState state = storage.getLogState(name);
+    LogState state = getStoredState(name);
     long from = Math.max(fromEntryNumber, state.firstEntryNumber());
     long count = Math.min(maxEntries, state.lastEntryNumber() - from + 1);
     storage.readEntries(
@@ -119,12 +130,6 @@ public final class SealedLogs {
         && write.operation() instanceof WriteOperation.Delete
         && write.condition().expectedLastEntryNumber() == WriteCondition.ANY_ENTRY_NUMBER
         && write.condition().isSatisfiedBy(state);
-  }
-
-  /** Returns whether a salvage would continue a lost log above its {@code entryNumber}. */
-  boolean coversEntryNumber(long entryNumber) {
-    return RecoveryHistory.countGaps(entryNumber)
-        <= RecoveryHistory.countGaps(recoveries.computeEntryNumberAfterLoss(0));
   }
 
   LogState getDeletedState(LogName name) {

@@ -2,6 +2,7 @@ package io.gemlog.server;
 
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.LogChange;
@@ -67,11 +68,15 @@ final class ShardFeeds implements CommitListener {
   @Override
   public void onCommit(LogChange change) {
     LogFeed feed = feeds.isEmpty() ? null : feeds.get(change.name());
-    if (feed != null
-        && !(change instanceof LogChange.Append append
-            && ForkProperties.isStaged(append.propertyUpdates()))) {
-      feed.onCommit(change, storage);
+    if (feed == null) {
+      return;
     }
+    LogState stored = storage.getLogState(change.name());
+    feed.onCommit(
+        ForkProperties.isStaged(stored.properties())
+            ? new LogChange.Reset(change.name(), ForkProperties.hideIfStaged(stored))
+            : change,
+        ForkProperties.hideIfStaged(stored));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Member;
@@ -121,6 +122,10 @@ final class ShardService implements PrimaryListener {
       changeWatches = new ChangeWatches(services.loop, primary::getHistoryMark);
     }
     return changeWatches;
+  }
+
+  String createExpiryProof(LogProperties properties) {
+    return services.network.createExpiryProof(properties);
   }
 
   SealedLogs getSealedLogs() {

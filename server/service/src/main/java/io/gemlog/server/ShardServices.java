@@ -10,6 +10,7 @@ import io.gemlog.replication.control.ClusterClock;
 import io.gemlog.replication.control.ControllerLink;
 import io.gemlog.replication.control.RecoveryArchiveClient;
 import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.Network;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.server.tenant.TenantService;
 import io.gemlog.storage.Storage;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The shards that this server serves to clients, and what they share. Owned by the loop. */
 final class ShardServices implements PrimaryListener.Factory {
   final EventLoop loop;
+  final Network network;
   final ReplicationSettings settings;
   final ClusterView view;
   final ClusterClock clock;
@@ -49,6 +51,7 @@ final class ShardServices implements PrimaryListener.Factory {
       ControllerLink controllers,
       ServerMetrics metrics) {
     this.loop = node.loop();
+    this.network = node.network();
     this.settings = ReplicationSettings.from(node.settings());
     this.view = view;
     this.clock = controllers.getClock();

@@ -44,7 +44,7 @@ final class SnapshotQuery extends Query<List<Entry>> {
     SnapshotCatalog.Row row = new SnapshotCatalog(properties).findRow(request.id());
     if (delay != null) {
       repeatAfterCommits(delay);
-    } else if (row == null) {
+    } else if (row == null || !state.exists()) {
       onResult(List.of());
     } else {
       readSlot(storage, row);

@@ -54,22 +54,22 @@ final class SnapshotRules {
     Row row = catalog.findRow(id);
     return row == null
         ? Decision.CONFLICT
-        : createDecision(List.of(row), null, EntryBatch.EMPTY, LogProperties.EMPTY);
+        : createDecision(List.of(row), null, EntryBatch.EMPTY, catalog.createUnmarkUpdate());
   }
 
   Decision decidePut(PutSnapshot put, long timestampMillis) {
     SnapshotInfo info = put.describeSnapshot(timestampMillis);
-    List<Row> competingRows = listCompetingRows(put);
+    List<Row> competingRows = new ArrayList<>();
+    List<Row> removed = new ArrayList<>();
+    for (Row row : listCompetingRows(put)) {
+      (slots.hasBytes(log, row) ? competingRows : removed).add(row);
+    }
     for (Row competingRow : competingRows) {
       SnapshotInfo stored = competingRow.info();
       if (put.id().isNamed()
           || (stored.entryNumber() >= info.entryNumber()
               && (stored.confirmed() || !info.confirmed()))) {
-        return stored.entryNumber() == info.entryNumber()
-                && stored.sizeBytes() == info.sizeBytes()
-                && stored.checksum() == info.checksum()
-            ? Decision.DUPLICATE
-            : Decision.CONFLICT;
+        return slots.isRepetition(competingRow, put) ? Decision.DUPLICATE : Decision.CONFLICT;
       }
     }
     int slotIndex = slots.findFreeIndex(log);
@@ -85,11 +85,12 @@ final class SnapshotRules {
               .formatted(catalog.countNamedRows() + 1, log, Limits.MAX_NAMED_SNAPSHOTS));
     }
     long slotEntryNumber = slots.getState(log.getSlotName(slotIndex)).lastEntryNumber() + 1;
+    removed.addAll(selectReplaced(competingRows, info));
     return createDecision(
-        selectReplaced(competingRows, info),
+        removed,
         new Row(info, slotIndex, slotEntryNumber),
         put.data(),
-        createStartUpdate(put));
+        createStartUpdate(put).addUpdates(catalog.createMarkUpdate(put.id())));
   }
 
   /**
@@ -148,13 +149,14 @@ final class SnapshotRules {
     List<LogChange> slotChanges = new ArrayList<>();
     for (Row row : removed) {
       updates = updates.addUpdates(row.toRemoval());
-      slotChanges.add(slots.createDelete(log.getSlotName(row.slotIndex())));
+      if (slots.hasBytes(log, row)) {
+        slotChanges.add(slots.createDelete(log.getSlotName(row.slotIndex())));
+      }
     }
     if (added == null) {
       updates = updates.addUpdates(LogRevision.toProperty(LogRevision.getRevision(state) + 1));
     } else {
-      updates =
-          updates.addUpdates(added.toProperty()).addUpdates(SnapshotCatalog.SNAPSHOTTED_UPDATE);
+      updates = updates.addUpdates(added.toProperty());
       slotChanges.add(
           new LogChange.Append(
               log.getSlotName(added.slotIndex()),

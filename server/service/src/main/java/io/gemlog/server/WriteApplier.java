@@ -1,5 +1,7 @@
 package io.gemlog.server;
 
+import static io.gemlog.protocol.Checks.checkState;
+
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
@@ -17,6 +19,7 @@ import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.replication.Primary;
+import io.gemlog.server.StagingRules.Plan;
 import io.gemlog.server.producer.OrderRules;
 import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.ClientSessions.Outcome;
@@ -41,6 +44,7 @@ final class WriteApplier {
   private final WriteLimits limits;
   private final PendingResponses responses;
   private final HeldWrites heldWrites;
+  private final StagingRules stagingRules;
 
   WriteApplier(
       ShardServices services,
@@ -59,6 +63,7 @@ final class WriteApplier {
     this.limits = limits;
     this.responses = responses;
     this.heldWrites = heldWrites;
+    this.stagingRules = new StagingRules(tail, limits);
   }
 
   /**
@@ -69,7 +74,8 @@ final class WriteApplier {
     long clientId = session.getClientId();
     LogName name = write.name();
     boolean sealed = tail.isSealed(name);
-    LogState state = tail.prepareState(write);
+    LogState stored = tail.prepareState(write);
+    LogState state = StagingRules.selectState(write, stored);
     boolean fenced = !sealed && write.isFencedBy(state);
     boolean applied =
         !fenced
@@ -78,7 +84,7 @@ final class WriteApplier {
                 .condition()
                 .identity()
                 .matchesBranch(primary.getConfiguration().recoveries().lineage().branchId())
-            && write.operation().isApplicableTo(state)
+            && StagingRules.isApplicable(write.operation(), state, stored)
             && hasPredecessorApplied(clientId, write);
     WriteOperation operation = applied ? write.operation() : null;
     OrderVerdict verdict = null;
@@ -95,6 +101,9 @@ final class WriteApplier {
         return false;
       }
       applied = verdict == null;
+      if (applied && state.lastEntryNumber() != stored.lastEntryNumber()) {
+        rules = new OrderRules(write.order(), StagingRules.addUsedNumbers(state, stored));
+      }
       if (!fenced) {
         operation = verdict == null ? rules.addUpdates(append) : rules.findSideEffect(verdict);
       }
@@ -111,26 +120,43 @@ final class WriteApplier {
       operation = decision.operation();
       slotChanges = decision.slotChanges();
     } else if (operation instanceof WriteOperation.Delete) {
-      slotChanges = tail.createSlotDeletes(name, state);
+      slotChanges = tail.createSlotDeletes(name, stored);
     }
-    Change change = operation == null ? Change.NONE : tail.createChange(operation, name, state);
     boolean resetTtl =
         applied || (verdict != null && verdict.cause() == OrderVerdict.Cause.DUPLICATE);
+    Plan plan;
     if (sealed && applied) {
-      change = new LogChange.Reset(name, sealedLogs.getDeletedState(name));
+      plan = new Plan(null, stored, new LogChange.Reset(name, sealedLogs.getDeletedState(name)));
+    } else if (operation == null) {
+      plan = new Plan(null, stored, Change.NONE);
+    } else {
+      plan = stagingRules.planChange(operation, name, state, stored);
     }
+    Change change = plan.change();
     if (change instanceof LogChange logChange) {
-      LogState previous = state;
-      state = logChange.applyTo(previous);
-      Refusal refusal = limits.findChangeRefusal(write, logChange, slotChanges, previous, state);
+      LogState result = logChange.applyTo(plan.previous());
+      checkState(
+          !(operation instanceof WriteOperation.Delete && result.exists()),
+          "a delete leaves its log");
+      Refusal refusal = limits.findChangeRefusal(write, logChange, slotChanges, stored, result);
       if (refusal != null) {
         session.refuseInOrder(primary.getConfiguration().shard(), refusal);
         return false;
       }
-      tail.recordChange(logChange, previous, state, resetTtl);
+      // The write is decided, and nothing has changed so far.
+      if (plan.preparation() != null) {
+        tail.appendReset(plan.preparation(), stored);
+      }
+      tail.recordChange(logChange, plan.previous(), result, resetTtl);
+      stored = result;
     } else {
-      tail.recordWriteWithoutChange(name, state, resetTtl);
+      tail.recordWriteWithoutChange(name, stored, resetTtl && state.exists());
     }
+    // A fork learns from its conflict where to continue.
+    state =
+        write.operation() instanceof WriteOperation.Fork
+            ? stored
+            : ForkProperties.hideIfStaged(stored);
     Receipt receipt = WriteIdRules.createReceipt(clientId, write, applied, state);
     ShardRecord record = tail.appendRecord(receipt, change, slotChanges);
     pendingSessions.applyRecord(record);
@@ -152,7 +178,7 @@ final class WriteApplier {
   private SnapshotRules.@Nullable Decision decideSnapshot(Write write, LogState state) {
     if (write.operation() instanceof WriteOperation.PutSnapshot put) {
       return new SnapshotRules(tail.getSlots(), write.name(), state)
-          .decidePut(put, services.clock.getMillis());
+          .decidePut(put, services.clock.getLatestMillis());
     }
     return write.operation() instanceof WriteOperation.DiscardSnapshot discard
         ? new SnapshotRules(tail.getSlots(), write.name(), state).decideDiscard(discard.id())
@@ -161,7 +187,7 @@ final class WriteApplier {
 
   private @Nullable String findForbiddenUpdate(Write write, LogState state) {
     if (write.operation() instanceof WriteOperation.Fork fork
-        && !sealedLogs.coversEntryNumber(fork.firstEntryNumber())) {
+        && !limits.coversEntryNumber(fork.firstEntryNumber())) {
       return "firstEntryNumber=" + fork.firstEntryNumber() + " of the fork is too high";
     }
     LogProperties updates = write.operation().propertyUpdates();

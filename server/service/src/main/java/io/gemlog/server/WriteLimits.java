@@ -3,8 +3,10 @@ package io.gemlog.server;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.EntryBatch;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.RefusalCode;
@@ -37,6 +39,17 @@ final class WriteLimits {
       return sealedLogs.createRefusal(write.requestId(), write.name());
     }
     return primary.getFullDisks().findRefusal(write, primary.getConfiguration());
+  }
+
+  /** Returns whether a quota limits the number of logs that include {@code name}. */
+  boolean countsLogs(LogName name) {
+    return services.tenants.getLimits().countsLogs(name);
+  }
+
+  /** Returns whether a salvage of this shard would continue a lost log above its number. */
+  boolean coversEntryNumber(long entryNumber) {
+    long gapCount = RecoveryHistory.countGaps(entryNumber);
+    return gapCount == 0 || gapCount <= RecoveryHistory.countUsedGaps(services.view);
   }
 
   /** A lack of capacity is reported at once, as that of disk space is. */

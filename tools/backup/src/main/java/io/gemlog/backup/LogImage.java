@@ -6,6 +6,7 @@ import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -123,6 +124,9 @@ record LogImage(
     unassigned.subList(0, assigned.size()).clear();
     LogProperties properties =
         state.properties().merge(LogProperties.of(Map.of(LifecycleProperties.CLOSED, "")));
+    if (firstEntryNumber > state.firstEntryNumber()) {
+      properties = properties.merge(LogStart.TRIMMED.toProperty());
+    }
     return new LogImage(
         name,
         state.withEntryRange(firstEntryNumber, lastEntryNumber).withProperties(properties),

@@ -204,6 +204,23 @@ public record RecoveryHistory(
     return Math.round((double) entryNumber / ENTRY_NUMBER_GAP);
   }
 
+  /** Returns the highest {@link #countGaps} that a log of any shard, and so a fork, can have. */
+  public static long countUsedGaps(ClusterView view) {
+    long maxCount = 0;
+    for (int shard = 0; shard < view.getShardCount(); shard++) {
+      RecoveryHistory history = view.getShard(shard).recoveries();
+      long acceptedCount = history.getSalvages().stream().filter(RecoveryPoint::accepted).count();
+      maxCount = Math.max(maxCount, history.importedGapCount + acceptedCount);
+    }
+    return maxCount;
+  }
+
+  /** Returns a history whose next salvage continues above the numbers with {@code gapCount}. */
+  public RecoveryHistory withUsedGaps(long gapCount) {
+    return new RecoveryHistory(
+        points, lineage, Math.max(importedGapCount, gapCount - getSalvages().size()));
+  }
+
   /** Returns a history in which a salvage continues above the imported {@code entryNumber}. */
   public RecoveryHistory withImportedEntryNumber(long entryNumber) {
     return new RecoveryHistory(points, lineage, Math.max(importedGapCount, countGaps(entryNumber)));

@@ -74,6 +74,12 @@ public sealed interface LogChange extends Change {
           LogProperties.EMPTY);
     }
 
+    /** Returns this append with {@code updates} before its own. */
+    public Append withEarlierUpdates(LogProperties updates) {
+      return new Append(
+          name, firstEntryNumber, timestampMillis, entries, updates.addUpdates(propertyUpdates));
+    }
+
     public boolean marksErasedUpdates() {
       return entries.count() == 0 && timestampMillis == ERASED_UPDATES_TIMESTAMP;
     }

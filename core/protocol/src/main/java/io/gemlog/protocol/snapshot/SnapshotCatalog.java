@@ -26,6 +26,9 @@ public record SnapshotCatalog(LogProperties properties) {
   public static final LogProperties SNAPSHOTTED_UPDATE =
       LogProperties.of(Map.of(SNAPSHOTTED, "true"));
 
+  /** The value of {@link #SNAPSHOTTED} while only versions have set it. The last one removes it. */
+  private static final String SET_BY_VERSIONS = "versions";
+
   /** The latest, and up to two that may be the only copy of trimmed entries. */
   private static final int MAX_UNNAMED_COUNT = 3;
 
@@ -66,6 +69,25 @@ public record SnapshotCatalog(LogProperties properties) {
 
   public boolean isSnapshotted() {
     return !properties.getValue(SNAPSHOTTED).isEmpty();
+  }
+
+  /** Returns whether the log is snapshotted for another reason than its versions. */
+  public boolean isSnapshottedWithoutVersions() {
+    return isSnapshotted() && !properties.getValue(SNAPSHOTTED).equals(SET_BY_VERSIONS);
+  }
+
+  /** Returns the update of {@link #SNAPSHOTTED} that goes with storing a snapshot. */
+  public LogProperties createMarkUpdate(SnapshotId id) {
+    return !id.isNamed() || isSnapshottedWithoutVersions()
+        ? SNAPSHOTTED_UPDATE
+        : LogProperties.of(Map.of(SNAPSHOTTED, SET_BY_VERSIONS));
+  }
+
+  /** Returns the update of {@link #SNAPSHOTTED} that goes with discarding a snapshot. */
+  public LogProperties createUnmarkUpdate() {
+    return !isSnapshottedWithoutVersions() && properties.listKeys(PREFIX, 2).size() == 1
+        ? LogProperties.of(Map.of(SNAPSHOTTED, ""))
+        : LogProperties.EMPTY;
   }
 
   public @Nullable Row findRow(SnapshotId id) {

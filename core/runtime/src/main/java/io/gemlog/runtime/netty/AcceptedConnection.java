@@ -1,5 +1,7 @@
 package io.gemlog.runtime.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.FetchStatistics;
@@ -171,7 +173,12 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     connection.setHandler(
         authorization == null
             ? node
-            : new RequestAuthorizer(authorization.token(), this::confirmToken, connection, node));
+            : new RequestAuthorizer(
+                authorization.token(),
+                requireNonNull(owner.credentials)::getTokenKeys,
+                this::confirmToken,
+                connection,
+                node));
     if (relay != null && confirmToken(relay)) {
       node.onMessage(relay);
     }

@@ -3,6 +3,7 @@ package io.gemlog.runtime.netty;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -12,6 +13,7 @@ import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.security.ClientTls;
 import io.gemlog.runtime.security.DatagramAuthenticator;
+import io.gemlog.runtime.security.ExpiryProofs;
 import io.gemlog.runtime.security.NodeCredentials;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -206,6 +208,13 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   public @Nullable NodeCredentials getCredentials() {
     return credentials;
+  }
+
+  @Override
+  public String createExpiryProof(LogProperties properties) {
+    return credentials == null
+        ? ""
+        : new ExpiryProofs(credentials.getTokenKeys()).createProof(properties);
   }
 
   @Override

@@ -42,6 +42,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestAuthorizer implements ConnectionHandler {
   private final AccessToken token;
+  private final Supplier<TokenKeys> keys;
   private final Predicate<Message> tokenConfirmation;
   private final Connection connection;
   private final ConnectionHandler node;
@@ -60,10 +62,12 @@ public final class RequestAuthorizer implements ConnectionHandler {
    */
   public RequestAuthorizer(
       AccessToken token,
+      Supplier<TokenKeys> keys,
       Predicate<Message> tokenConfirmation,
       Connection connection,
       ConnectionHandler node) {
     this.token = token;
+    this.keys = keys;
     this.tokenConfirmation = tokenConfirmation;
     this.connection = connection;
     this.node = node;
@@ -192,8 +196,7 @@ public final class RequestAuthorizer implements ConnectionHandler {
     }
     if (write.operation() instanceof WriteOperation.Fork fork) {
       Refusal denial = findLogDenial(write.requestId(), Operation.APPEND, write.name());
-      LogProperties updates = fork.propertyUpdates();
-      if (denial != null || updates.selectKeys(ForkProperties.INHERITED_KEYS).equals(updates)) {
+      if (denial != null || isInheritable(fork)) {
         return denial;
       }
     }
@@ -208,6 +211,14 @@ public final class RequestAuthorizer implements ConnectionHandler {
       }
     }
     return findLogDenial(write.requestId(), Operation.MANAGE, write.name());
+  }
+
+  private boolean isInheritable(WriteOperation.Fork fork) {
+    LogProperties updates = fork.propertyUpdates();
+    LogProperties expiry = updates.selectKeys(ForkProperties.EXPIRY_KEYS);
+    return updates.selectKeys(ForkProperties.INHERITED_KEYS).addUpdates(expiry).equals(updates)
+        && (expiry.isEmpty()
+            || new ExpiryProofs(keys.get()).verifyProof(expiry, fork.expiryProof()));
   }
 
   private @Nullable Refusal findLogDenial(long requestId, Operation operation, LogName name) {

@@ -146,6 +146,10 @@ final class ShardRules {
         current
             .recoveries()
             .withBranch(current.epoch() + 1, processId, proposal.durablePosition(), maxLength);
+    if (proposal.recovery() != null && proposal.recovery().seal() != null) {
+      // A lost fork may have had the entry numbers of any other shard.
+      next = next.withUsedGaps(RecoveryHistory.countUsedGaps(state.getView()));
+    }
     return proposal.recovery() == null ? next : next.withPoint(proposal.recovery(), maxLength);
   }
 

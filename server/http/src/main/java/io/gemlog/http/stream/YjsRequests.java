@@ -4,18 +4,15 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NO_CONTENT;
 import static io.netty.handler.codec.http.HttpResponseStatus.TEMPORARY_REDIRECT;
 
 import io.gemlog.client.Acknowledgment;
-import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.presence.PresenceApi;
 import io.gemlog.http.stream.format.ContentType;
 import io.gemlog.http.stream.read.ReadCursor;
-import io.gemlog.http.stream.write.CreateRequest;
 import io.gemlog.http.stream.write.ForkLinks;
 import io.gemlog.http.stream.write.RetentionHeaders;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
-import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
@@ -24,15 +21,11 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What the stock Yjs provider expects beyond the protocol. */
 public final class YjsRequests {
-  private static final LogProperties AWARENESS_PROPERTIES =
-      LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "3600"));
-
   /** The only awareness name that the providers use. */
   private static final String DEFAULT_AWARENESS = "default";
 
@@ -201,20 +194,7 @@ public final class YjsRequests {
               && !exchange.hasParameter("bridge", "true")) {
             presence.recordAwarenessLogUse(log);
           }
-          if (!exchange.getMethod().equals(HttpMethod.POST)) {
-            handler.accept(log);
-            return;
-          }
-          exchange.await(
-              CreateRequest.createEmptyLog(client, log, AWARENESS_PROPERTIES),
-              _ -> handler.accept(log),
-              failure -> {
-                if (failure instanceof ConflictException) {
-                  handler.accept(log);
-                } else {
-                  exchange.fail(failure);
-                }
-              });
+          handler.accept(log);
         });
   }
 }

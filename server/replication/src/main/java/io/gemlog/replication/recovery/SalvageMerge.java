@@ -1,5 +1,6 @@
 package io.gemlog.replication.recovery;
 
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.shard.Change;
@@ -157,8 +158,18 @@ public final class SalvageMerge {
       storeChange(storage, sequence - 1, lost.toChange(change.name()));
     }
     if (lostCount >= 0) {
-      storeChange(storage, sequence, change);
+      storeChange(storage, sequence, addLostPublication(change, state));
     }
+  }
+
+  /** An append of entries that is not part of a staged fork proves that the fork was complete. */
+  private static LogChange addLostPublication(LogChange change, LogState state) {
+    return change instanceof LogChange.Append append
+            && ForkProperties.isStaged(state.properties())
+            && append.entries().count() > 0
+            && !ForkProperties.hasStagedKey(append.propertyUpdates())
+        ? append.withEarlierUpdates(ForkProperties.toStagingUpdates(""))
+        : change;
   }
 
   /** Adds {@code change} to the transfer that {@code target} has in progress. */

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the logs of one shard under the prefix of each {@link PrefixDeletion}, a page at a time.
@@ -23,11 +24,16 @@ import java.util.Set;
  */
 final class PrefixSweeper implements StepQueue.Task {
   private static final int PAGE_NAMES = 128;
+  private static final int ABSENT_PAGE_NAMES = 1024;
 
   private static final class Sweep {
     final PrefixDeletion deletion;
     String afterName = "";
     boolean listed;
+
+    // A second pass releases the absent names that are reserved for forks.
+    boolean listsAbsentNames;
+    @Nullable LogName afterAbsentName;
 
     /** The next step follows the commit of this sequence. */
     long awaitedSequence;
@@ -97,9 +103,8 @@ final class PrefixSweeper implements StepQueue.Task {
   }
 
   private void listPage(Sweep sweep, Completion completion) {
-    shard.listLogs(
-        new NameRange(sweep.deletion.prefix(), sweep.afterName, PAGE_NAMES),
-        new ShardStorage.Callback<>() {
+    var callback =
+        new ShardStorage.Callback<NameRange.Page>() {
           @Override
           public void onResult(NameRange.Page page) {
             completion.finishStep(deletePage(sweep, page));
@@ -109,7 +114,13 @@ final class PrefixSweeper implements StepQueue.Task {
           public void onUnavailable(String reason) {
             completion.finishStep(Outcome.RETRY_LATER);
           }
-        });
+        };
+    String prefix = sweep.deletion.prefix();
+    if (sweep.listsAbsentNames) {
+      shard.listNames(prefix, sweep.afterAbsentName, ABSENT_PAGE_NAMES, callback);
+    } else {
+      shard.listLogs(new NameRange(prefix, sweep.afterName, PAGE_NAMES), callback);
+    }
   }
 
   private Outcome deletePage(Sweep sweep, NameRange.Page page) {
@@ -121,8 +132,10 @@ final class PrefixSweeper implements StepQueue.Task {
         shard.deleteLog(name);
       }
       sweep.afterName = name.toString();
+      sweep.afterAbsentName = sweep.listsAbsentNames ? name : null;
     }
-    sweep.listed = page.last();
+    sweep.listed = page.last() && sweep.listsAbsentNames;
+    sweep.listsAbsentNames |= page.last();
     if (page.names().isEmpty()) {
       return Outcome.RETRY_SOON;
     }

@@ -42,13 +42,19 @@ public final class TenantLimits {
   public @Nullable Refusal findRefusal(
       Write write, LogChange.Append append, List<LogChange> slotChanges, LogState before) {
     List<TenantRule> rules = view.getTenantRules().findPrefixRules(write.name());
-    return rules.isEmpty()
+    return rules.isEmpty() || write.operation() instanceof WriteOperation.DiscardSnapshot
         ? null
         : findRefusal(
             write.requestId(),
             write.name(),
             rules,
             computeGrowth(write.operation(), append, slotChanges, before));
+  }
+
+  /** Returns whether a quota limits the number of logs that include {@code name}. */
+  public boolean countsLogs(LogName name) {
+    return view.getTenantRules().findPrefixRules(name).stream()
+        .anyMatch(rule -> rule instanceof PrefixQuota quota && quota.limits().maxLogs() != null);
   }
 
   /** Returns why the smallest append to a log in {@code state} would be refused now, or null. */
@@ -92,6 +98,9 @@ public final class TenantLimits {
       return new Usage(
           put.id().isNamed() ? UsageTable.countLogs(slot.name()) : 0,
           put.confirmed() ? 0 : bytes + SizeMeasurement.countBytes(slot));
+    }
+    if (operation instanceof WriteOperation.Fork fork && fork.remainingBytes() > 0) {
+      return new Usage(before.exists() ? 0 : 1, bytes + fork.remainingBytes());
     }
     boolean exempt =
         before.exists() && append.entries().count() == 0 && bytes <= MAX_EXEMPT_UPDATE_BYTES;

@@ -6,6 +6,7 @@ import io.gemlog.replication.Primary;
 import io.gemlog.storage.NameRange;
 import io.gemlog.storage.ShardStorage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What measuring and deleting need of a serving primary. Owned by the loop. */
 public interface TenantShard {
@@ -20,9 +21,16 @@ public interface TenantShard {
   /** Lists committed logs, in turn with the listings of clients. */
   void listLogs(NameRange range, ShardStorage.Callback<NameRange.Page> callback);
 
+  /** Lists the names of absent logs too, in hash order, and otherwise like {@link #listLogs}. */
+  void listNames(
+      String prefix,
+      @Nullable LogName afterName,
+      int maxNames,
+      ShardStorage.Callback<NameRange.Page> callback);
+
   /** Returns whether the writes of clients are waiting for capacity. */
   boolean isBacklogged();
 
-  /** Appends the record that deletes {@code log} and its snapshots, if it exists. */
+  /** Appends the record that deletes {@code log} and its snapshots, or releases its name. */
   void deleteLog(LogName log);
 }

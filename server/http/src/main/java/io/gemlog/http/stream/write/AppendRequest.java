@@ -10,6 +10,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.OrderConflictException;
 import io.gemlog.http.stream.StreamErrors;
 import io.gemlog.http.stream.StreamHeaders;
+import io.gemlog.http.stream.YjsRequests;
 import io.gemlog.http.stream.format.BodySplitter;
 import io.gemlog.http.stream.format.ContentType;
 import io.gemlog.http.stream.format.LengthPrefixedEntries;
@@ -17,11 +18,14 @@ import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.EntryRange;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.WriteCondition.Existence;
 import io.gemlog.protocol.producer.AppendOrder;
 import io.gemlog.protocol.producer.OrderVerdict;
 import io.gemlog.protocol.producer.Producer;
@@ -58,13 +62,16 @@ public sealed class AppendRequest extends WriteRequest permits YjsAppendRequest 
   /** The media type as the log should have stored it, or no property without a content type. */
   private LogProperties expectedProperties = LogProperties.EMPTY;
 
+  /** An awareness log is created by its first append, which must then set its TTL. */
+  private boolean createsAwarenessLog;
+
   private int epochStartRetryCount;
 
   public AppendRequest(GemlogClient client, Exchange exchange, String log, BodySplitter splitter) {
     super(client, exchange, log);
     this.closing = StreamHeaders.requestsClose(exchange);
     if (closing) {
-      exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+      exchange.getAuthorization().checkLog(Operation.MANAGE, getAuthorizedName());
     }
     this.updates =
         RetentionHeaders.parseSnapshotted(exchange)
@@ -100,11 +107,19 @@ public sealed class AppendRequest extends WriteRequest permits YjsAppendRequest 
 
   @Override
   public final void start() {
-    WriteCondition condition =
-        precondition.createCondition(
-            createsLog ? WriteCondition.Existence.ANY : WriteCondition.Existence.PRESENT,
-            expectedProperties);
-    awaitAttempt(client.appendInOrder(log, order, condition, entries, updates));
+    WriteCondition condition;
+    if (createsAwarenessLog) {
+      condition = precondition.createCondition(Existence.ABSENT, expectedProperties);
+    } else if (createsLog && !YjsRequests.addressesAwareness(exchange)) {
+      condition =
+          precondition.createCondition(
+              Existence.ANY, expectedProperties.addUpdates(ForkProperties.UNRESERVED));
+    } else {
+      condition = precondition.createCondition(Existence.PRESENT, expectedProperties);
+    }
+    LogProperties allUpdates =
+        createsAwarenessLog ? updates.addUpdates(AWARENESS_PROPERTIES) : updates;
+    awaitAttempt(client.appendInOrder(log, order, condition, entries, allUpdates));
   }
 
   @Override
@@ -174,7 +189,11 @@ public sealed class AppendRequest extends WriteRequest permits YjsAppendRequest 
   /** Explains a conflict, or tries again. */
   @Override
   final void handleState(LogState state) {
-    if (!createsLog) {
+    createsAwarenessLog = !state.exists() && YjsRequests.addressesAwareness(exchange);
+    if (createsAwarenessLog) {
+      StreamErrors.checkNotDeleted(
+          log, state, StreamHeaders.restrictIdentity(exchange, LogIdentity.ANY));
+    } else if (!createsLog) {
       StreamErrors.checkExists(log, state);
     }
     if (LifecycleProperties.isClosed(state)) {
@@ -192,7 +211,7 @@ public sealed class AppendRequest extends WriteRequest permits YjsAppendRequest 
       expectMediaType(state.properties().getValue(ContentType.MEDIA_TYPE_PROPERTY));
     }
     precondition.checkLastEntryNumber(state);
-    start();
+    runUnlessReserved(state, this::start);
   }
 
   private void handleClosedLog(LogState state) {

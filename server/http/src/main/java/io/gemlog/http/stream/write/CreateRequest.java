@@ -12,6 +12,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.TrimmedException;
 import io.gemlog.http.stream.StreamErrors;
 import io.gemlog.http.stream.StreamHeaders;
+import io.gemlog.http.stream.YjsRequests;
 import io.gemlog.http.stream.format.BodySplitter;
 import io.gemlog.http.stream.format.ContentType;
 import io.gemlog.http.transport.Exchange;
@@ -31,7 +32,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +51,7 @@ public final class CreateRequest extends WriteRequest {
 
   private final ContentType contentType;
   private final boolean closing;
+  private final boolean hasDefaultTtl;
   private final LogProperties retention;
   private final LogProperties properties;
   private final List<byte[]> entries;
@@ -83,12 +84,17 @@ public final class CreateRequest extends WriteRequest {
         source == null
             ? LogProperties.EMPTY
             : source.getOrigin().merge(values.isEmpty() ? source.getExpiry() : LogProperties.EMPTY);
+    this.hasDefaultTtl =
+        YjsRequests.addressesAwareness(exchange) && source == null && values.isEmpty();
+    if (hasDefaultTtl) {
+      inherited = AWARENESS_PROPERTIES;
+    }
     if (closing) {
       values.put(LifecycleProperties.CLOSED, "true");
     }
     this.retention = RetentionHeaders.parseLimits(exchange);
     if (!values.isEmpty() || !retention.isEmpty()) {
-      exchange.getAuthorization().checkLog(Operation.MANAGE, log);
+      exchange.getAuthorization().checkLog(Operation.MANAGE, getAuthorizedName());
     }
     contentType.addProperties(values);
     values.values().removeIf(String::isEmpty);
@@ -111,12 +117,6 @@ public final class CreateRequest extends WriteRequest {
           "Content-Type=\"%s\" is not the source's \"%s\"".formatted(header, inherited));
     }
     return source == null ? type : inherited;
-  }
-
-  /** Creates an empty log with {@code properties}, or fails with a conflict if it exists. */
-  public static CompletableFuture<Acknowledgment> createEmptyLog(
-      GemlogClient client, String log, LogProperties properties) {
-    return client.appendBatchIf(log, IF_ABSENT, List.of(), properties);
   }
 
   private static void addExpiry(Exchange exchange, Map<String, String> values) {
@@ -144,7 +144,8 @@ public final class CreateRequest extends WriteRequest {
   @Override
   void start() {
     // The repetition of a fork would read the source only to conflict.
-    if (source == null && exchange.getAuthorization().permitsLog(Operation.APPEND, log)) {
+    if (source == null
+        && exchange.getAuthorization().permitsLog(Operation.APPEND, getAuthorizedName())) {
       createLog();
     } else {
       readState();
@@ -152,7 +153,7 @@ public final class CreateRequest extends WriteRequest {
   }
 
   private void createLog() {
-    exchange.getAuthorization().checkLog(Operation.APPEND, log);
+    exchange.getAuthorization().checkLog(Operation.APPEND, getAuthorizedName());
     WriteCondition condition =
         IF_ABSENT
             .withExpectedProperties(ForkLinks.UNLINKED)
@@ -201,6 +202,9 @@ public final class CreateRequest extends WriteRequest {
     }
     // A request without a limit or a source, such as that of a stock client, accepts any.
     List<String> keys = new ArrayList<>(CONFIGURATION_KEYS);
+    if (hasDefaultTtl) {
+      keys.remove(LifecycleProperties.TTL_SECONDS);
+    }
     keys.addAll(retention.values().keySet());
     keys.addAll(source == null ? List.of() : List.of(ForkProperties.ORIGIN));
     for (String key : keys) {
@@ -225,19 +229,7 @@ public final class CreateRequest extends WriteRequest {
     if (forkConflict != null) {
       throw new HttpError(CONFLICT, "name-used", String.valueOf(forkConflict.getMessage()));
     }
-    if (!ForkLinks.isReserved(state)) {
-      createLog();
-      return;
-    }
-    exchange.await(
-        new ForkLinks(client).confirmReservation(log),
-        reserved -> {
-          if (reserved) {
-            throw new HttpError(
-                CONFLICT, "name-reserved", "log=" + log + " was deleted, and still has forks");
-          }
-          createLog();
-        });
+    runUnlessReserved(state, this::createLog);
   }
 
   @Override

@@ -1,9 +1,12 @@
 package io.gemlog.http.stream.write;
 
+import static io.gemlog.protocol.Failures.unwrapFailure;
 import static io.gemlog.protocol.ForkProperties.ORIGIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.gemlog.client.Acknowledgment;
+import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.http.stream.StreamErrors;
 import io.gemlog.protocol.ForkProperties;
@@ -16,60 +19,99 @@ import io.gemlog.protocol.WriterFence;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The protocol's soft delete: the name of a deleted source stays reserved while a fork of it
- * exists. A fork is a copy, so no data depends on this. A source lists its latest forks and a fork
- * names its source, and only a link that both sides have counts, so a stale one reserves nothing.
- * See journal/forks.md.
+ * exists. A fork is a copy, so no data depends on this. A source lists its forks and a fork names
+ * its source, and only a link that both sides have counts, so a stale one reserves nothing. See
+ * journal/forks.md.
  */
 public record ForkLinks(GemlogClient client) {
   static final LogProperties UNLINKED = LogProperties.of(Map.of(ForkProperties.LINKED, ""));
 
-  private static final int MAX_LISTED_FORKS = 16;
+  // A fork's name selects one of several lists, so that adding it rewrites few others.
+  private static final int LIST_COUNT = 64;
+  private static final int MAX_LIST_BYTES = 3 << 10;
+  private static final int MAX_LIST_NAMES = 64;
+
+  /** Marks a source with forks that its lists could not take. Its reservation never ends. */
+  private static final String OVERFLOW = ForkProperties.FORKS + "/overflow";
+
+  private static final int MAX_LINK_ATTEMPTS = 32;
 
   /** Bounds the reads for one request, also if forks of empty logs form a cycle. */
   private static final int MAX_CHAIN_LENGTH = 8;
-
-  private static final List<String> KEYS =
-      List.of(ForkProperties.LINKED, ForkProperties.FORKS, ORIGIN, WriterFence.KEY);
 
   static LogProperties createOrigin(String source, String position) {
     return LogProperties.of(
         Map.of(ForkProperties.LINKED, "true", ORIGIN, position + "\n" + source));
   }
 
-  private static String getSource(LogState fork) {
+  static String getSource(LogState fork) {
     String origin = fork.properties().getValue(ORIGIN);
     return origin.substring(origin.indexOf('\n') + 1);
   }
 
-  private static Stream<String> streamForks(LogState source) {
-    return source.properties().getValue(ForkProperties.FORKS).lines();
+  /** Returns the properties of {@code state} that outlive it while its name is reserved. */
+  private static LogProperties selectLinks(LogState state) {
+    return ForkProperties.selectLinks(state.properties())
+        .merge(LogProperties.of(Map.of(ForkProperties.RESERVED, "true")));
   }
 
-  /** Lists {@code fork} at its source. A failure, or a concurrent call, only loses that link. */
+  /** Lists {@code fork} at its source. A failure only loses that link. */
   CompletableFuture<Boolean> tryAddFork(String source, LogIdentity identity, String fork) {
+    return addFork(source, identity, fork, MAX_LINK_ATTEMPTS)
+        .handle((_, failure) -> failure == null);
+  }
+
+  private CompletableFuture<Void> addFork(
+      String source, LogIdentity identity, String fork, int remainingAttempts) {
+    String key = ForkProperties.FORKS + "/" + Math.floorMod(fork.hashCode(), LIST_COUNT);
     return client
-        .getState(source, KEYS)
+        .getState(source, List.of(key, OVERFLOW, WriterFence.KEY))
         .thenCompose(
             state -> {
-              String forks =
-                  Stream.concat(Stream.of(fork), streamForks(state))
-                      .distinct()
-                      .limit(MAX_LISTED_FORKS)
-                      .collect(Collectors.joining("\n"));
-              return client.appendBatchIf(
-                  source,
-                  createCondition(state, Existence.PRESENT, LogProperties.EMPTY)
-                      .withIdentity(LogIdentity.ofCreatedAfter(identity.maxCreatedAfter())),
-                  List.of(),
-                  LogProperties.of(
-                      Map.of(ForkProperties.LINKED, "true", ForkProperties.FORKS, forks)));
+              if (!state.exists() || identity.isDeletedIn(state) || hasOverflow(state)) {
+                return completedFuture(null);
+              }
+              String listed = state.properties().getValue(key);
+              WriteCondition condition =
+                  createCondition(state, Existence.PRESENT, LogProperties.of(Map.of(key, listed)))
+                      .withIdentity(LogIdentity.ofCreatedAfter(identity.maxCreatedAfter()));
+              List<String> forks =
+                  Stream.concat(listed.lines(), Stream.of(fork)).distinct().toList();
+              return (fitsList(forks)
+                      ? completedFuture(forks)
+                      : selectForks(source, forks, MAX_CHAIN_LENGTH))
+                  .thenCompose(
+                      kept ->
+                          client.appendBatchIf(
+                              source, condition, List.of(), createLinkUpdates(key, kept)))
+                  .thenRun(() -> {});
             })
-        .handle((_, failure) -> failure == null);
+        .exceptionallyCompose(
+            failure ->
+                unwrapFailure(failure) instanceof ConflictException && remainingAttempts > 1
+                    ? addFork(source, identity, fork, remainingAttempts - 1)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean fitsList(List<String> forks) {
+    return forks.size() <= MAX_LIST_NAMES
+        && String.join("\n", forks).getBytes(UTF_8).length <= MAX_LIST_BYTES;
+  }
+
+  private static LogProperties createLinkUpdates(String key, List<String> forks) {
+    return LogProperties.of(
+        fitsList(forks)
+            ? Map.of(ForkProperties.LINKED, "true", key, String.join("\n", forks))
+            : Map.of(ForkProperties.LINKED, "true", OVERFLOW, "true"));
+  }
+
+  private static boolean hasOverflow(LogState source) {
+    return !source.properties().getValue(OVERFLOW).isEmpty();
   }
 
   private static WriteCondition createCondition(
@@ -86,7 +128,7 @@ public record ForkLinks(GemlogClient client) {
         failure ->
             StreamErrors.isUnexplainedConflict(failure)
                 ? client
-                    .getState(log, KEYS)
+                    .getState(log)
                     .thenCompose(
                         state ->
                             state.exists() && ForkProperties.isLinked(state)
@@ -101,8 +143,7 @@ public record ForkLinks(GemlogClient client) {
         .thenCompose(
             reserved ->
                 reserved
-                    ? client.deleteKeeping(
-                        log, condition, WriterFence.omitEpoch(state.properties()))
+                    ? client.deleteKeeping(log, condition, selectLinks(state))
                     : client
                         .deleteIf(log, condition)
                         .thenCompose(
@@ -116,7 +157,7 @@ public record ForkLinks(GemlogClient client) {
     return source.isEmpty() || remainingLength == 0
         ? completedFuture(null)
         : client
-            .getState(source, KEYS)
+            .getState(source)
             .thenCompose(
                 state ->
                     isReserved(state)
@@ -135,12 +176,16 @@ public record ForkLinks(GemlogClient client) {
 
   /** Returns whether the name {@code log} is reserved, after releasing it if its forks are gone. */
   CompletableFuture<Boolean> confirmReservation(String log) {
+    return confirmReservation(log, MAX_CHAIN_LENGTH);
+  }
+
+  private CompletableFuture<Boolean> confirmReservation(String log, int remainingLength) {
     return client
-        .getState(log, KEYS)
+        .getState(log)
         .thenCompose(
             state ->
                 isReserved(state)
-                    ? confirmReservation(log, state, MAX_CHAIN_LENGTH)
+                    ? confirmReservation(log, state, remainingLength)
                     : completedFuture(false));
   }
 
@@ -157,26 +202,48 @@ public record ForkLinks(GemlogClient client) {
                         .handle((_, _) -> false));
   }
 
-  /** Asks the listed forks in turn. One that cannot be read does not count. */
+  /** Asks the lists of {@code state}, which has all properties, in turn. */
   private CompletableFuture<Boolean> hasFork(String log, LogState state, int remainingLength) {
-    CompletableFuture<Boolean> found = completedFuture(false);
-    for (String fork :
-        streamForks(state).limit(remainingLength > 0 ? MAX_LISTED_FORKS : 0).toList()) {
+    CompletableFuture<Boolean> found = completedFuture(hasOverflow(state));
+    for (String key :
+        state
+            .properties()
+            .listKeys(ForkProperties.FORKS, remainingLength > 0 ? LIST_COUNT + 2 : 0)) {
+      List<String> forks = state.properties().getValue(key).lines().toList();
       found =
           found.thenCompose(
-              earlier -> earlier ? completedFuture(true) : isForkOf(log, fork, remainingLength));
+              earlier ->
+                  earlier
+                      ? completedFuture(true)
+                      : selectForks(log, forks, remainingLength)
+                          .thenApply(kept -> !kept.isEmpty()));
     }
     return found;
   }
 
+  /** Returns those of {@code names} that are still forks of {@code source}. */
+  private CompletableFuture<List<String>> selectForks(
+      String source, List<String> names, int remainingLength) {
+    List<CompletableFuture<Boolean>> checks =
+        names.stream().map(name -> isForkOf(source, name, remainingLength)).toList();
+    return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                IntStream.range(0, names.size())
+                    .filter(index -> checks.get(index).join())
+                    .mapToObj(names::get)
+                    .toList());
+  }
+
+  /** A fork that cannot be read may exist. */
   private CompletableFuture<Boolean> isForkOf(String source, String fork, int remainingLength) {
     return client
-        .getState(fork, KEYS)
+        .getState(fork, List.of(ORIGIN))
         .thenCompose(
             state ->
                 !getSource(state).equals(source) || state.exists()
                     ? completedFuture(getSource(state).equals(source))
-                    : confirmReservation(fork, state, remainingLength - 1))
-        .exceptionally(_ -> false);
+                    : confirmReservation(fork, remainingLength - 1))
+        .exceptionally(_ -> true);
   }
 }

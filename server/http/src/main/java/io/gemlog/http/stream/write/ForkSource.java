@@ -1,6 +1,7 @@
 package io.gemlog.http.stream.write;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.gemlog.client.Acknowledgment;
@@ -8,13 +9,13 @@ import io.gemlog.client.ForkRequest;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.http.stream.StreamApi;
-import io.gemlog.http.stream.StreamErrors;
 import io.gemlog.http.stream.StreamHeaders;
 import io.gemlog.http.stream.format.ContentType;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.PageMemory;
 import io.gemlog.http.transport.PercentEncoding;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
@@ -46,6 +47,10 @@ public final class ForkSource {
   private LogState state = LogState.NEVER_WRITTEN;
   private LogIdentity identity = LogIdentity.ANY;
   private long endNumber;
+  private LogProperties origin = LogProperties.EMPTY;
+
+  /** Why only a fork that is already complete can satisfy the request, or null. */
+  private @Nullable HttpError absence;
 
   private ForkSource(GemlogClient client, PageMemory memory, Exchange exchange, String path) {
     this.client = client;
@@ -72,7 +77,13 @@ public final class ForkSource {
       ForkSource source = new ForkSource(client, memory, exchange, path);
       exchange.await(
           client.readWithProperties(source.log, 1, 0, 1, PropertySummary.KEYS),
-          slice -> action.accept(source.selectPosition(slice)));
+          slice -> {
+            if (slice.state().exists()) {
+              action.accept(source.selectPosition(slice));
+            } else {
+              source.findCompleteFork(slice.state(), action);
+            }
+          });
     } else if (exchange.findHeader(StreamHeaders.FORK_OFFSET) != null
         || exchange.findHeader(StreamHeaders.FORK_SUB_OFFSET) != null) {
       throw HttpError.ofInvalid(
@@ -108,13 +119,37 @@ public final class ForkSource {
     }
   }
 
+  /** Lets the target stand for the absent source if this request repeats its fork. */
+  private void findCompleteFork(LogState absent, Consumer<? super ForkSource> action) {
+    HttpError error =
+        ForkLinks.isReserved(absent)
+            ? new HttpError(CONFLICT, "deleted", "the source log=" + log + " was deleted")
+            : new HttpError(NOT_FOUND, "not-found", "log=" + log + " does not exist");
+    String name = exchange.getPath().substring(StreamApi.STREAM_PREFIX.length());
+    List<String> keys = new ArrayList<>(PropertySummary.KEYS);
+    keys.add(ForkProperties.ORIGIN);
+    exchange.await(
+        client.getState(name, keys),
+        target -> {
+          String stored = target.properties().getValue(ForkProperties.ORIGIN);
+          if (!target.exists() || !stored.endsWith("/" + formatPosition() + "\n" + log)) {
+            throw error;
+          }
+          state = target;
+          origin = target.properties().selectKeys(List.of(ForkProperties.ORIGIN));
+          absence = error;
+          action.accept(this);
+        });
+  }
+
+  private String formatPosition() {
+    return offset == null ? "end" : offset.entryNumber() + "+" + subOffset;
+  }
+
   private ForkSource selectPosition(LogSlice slice) {
     state = slice.state();
     identity = slice.getIdentity();
-    if (ForkLinks.isReserved(state)) {
-      throw new HttpError(CONFLICT, "deleted", "the source log=" + log + " was deleted");
-    }
-    StreamErrors.checkExists(log, state);
+    origin = ForkLinks.createOrigin(log, state.createdAfter() + "/" + formatPosition());
     endNumber = offset == null ? state.lastEntryNumber() : offset.entryNumber();
     long neededCount = getContentType().isJson() ? subOffset : Math.min(subOffset, 1);
     if (neededCount > state.lastEntryNumber() - endNumber) {
@@ -139,13 +174,18 @@ public final class ForkSource {
 
   /** Returns what tells a repetition of this request from another fork. */
   LogProperties getOrigin() {
-    String position = offset == null ? "end" : offset.entryNumber() + "+" + subOffset;
-    return ForkLinks.createOrigin(log, state.createdAfter() + "/" + position);
+    return origin;
   }
 
-  /** Creates {@code target} once there is memory for the copy, and then links it to the source. */
+  /**
+   * Creates {@code target} once there is memory for the copy. The link is a write to the source, so
+   * only a caller who may manage that gets one.
+   */
   CompletableFuture<Acknowledgment> createFork(
       String target, long writerEpoch, List<byte[]> entries, LogProperties properties) {
+    if (absence != null) {
+      throw absence;
+    }
     CompletableFuture<Long> reservation = new CompletableFuture<>();
     if (memory.tryReserve(COPY_BYTES)) {
       reservation.complete((long) COPY_BYTES);
@@ -163,7 +203,11 @@ public final class ForkSource {
             })
         .thenCompose(
             created ->
-                new ForkLinks(client).tryAddFork(log, identity, target).thenApply(_ -> created));
+                exchange.getAuthorization().permitsLog(Operation.MANAGE, log)
+                    ? new ForkLinks(client)
+                        .tryAddFork(log, identity, target)
+                        .thenApply(_ -> created)
+                    : CompletableFuture.completedFuture(created));
   }
 
   private CompletableFuture<Acknowledgment> copyEntries(

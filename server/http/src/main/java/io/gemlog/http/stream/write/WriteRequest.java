@@ -1,19 +1,24 @@
 package io.gemlog.http.stream.write;
 
 import static io.gemlog.protocol.Failures.unwrapFailure;
+import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.http.stream.StreamApi;
 import io.gemlog.http.stream.StreamErrors;
+import io.gemlog.http.stream.YjsRequests;
 import io.gemlog.http.stream.read.ReadCursor;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,6 +28,10 @@ import java.util.concurrent.CompletableFuture;
  */
 public abstract sealed class WriteRequest
     permits AppendRequest, CreateRequest, RemoveRequest, RetentionRequest {
+  /** The properties with which an awareness log is created. */
+  static final LogProperties AWARENESS_PROPERTIES =
+      LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "3600"));
+
   final GemlogClient client;
   final Exchange exchange;
   final String log;
@@ -37,6 +46,30 @@ public abstract sealed class WriteRequest
   }
 
   abstract void start();
+
+  /** Returns the name whose permissions apply. An awareness log has those of its document. */
+  final String getAuthorizedName() {
+    return YjsRequests.addressesAwareness(exchange)
+        ? exchange.getPath().substring(StreamApi.STREAM_PREFIX.length())
+        : log;
+  }
+
+  /** Runs {@code creation} unless the name of the absent log is still reserved for its forks. */
+  final void runUnlessReserved(LogState absent, Runnable creation) {
+    if (!ForkLinks.isReserved(absent)) {
+      creation.run();
+      return;
+    }
+    exchange.await(
+        new ForkLinks(client).confirmReservation(log),
+        reserved -> {
+          if (reserved) {
+            throw new HttpError(
+                CONFLICT, "name-reserved", "log=" + log + " was deleted, and still has forks");
+          }
+          creation.run();
+        });
+  }
 
   /**
    * Starts a request that a proxy may repeat. After a pause of this server, the input can hold one
