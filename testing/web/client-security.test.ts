@@ -159,6 +159,26 @@ test("a revocation ends the subscriptions of an exact grant, until a later token
   expect((await client.read("docs/7")).entries).toHaveLength(1);
 });
 
+test("a subscription continues although its next token is revoked too", async () => {
+  const createToken = () =>
+    cluster.createToken("dan", "read,append", "--log=docs/10");
+  const earlierTokens = [await createToken(), await createToken()];
+  const client = openClient(url, {
+    getToken: () => earlierTokens.shift() ?? createToken(),
+  });
+  const subscription = recordSubscription(client, "docs/10");
+  await client.append("docs/10", "a");
+  await pollValue(() => subscription.texts).toEqual(["a"]);
+
+  await (await openAdmin()).revokeSubject("dan");
+  await pollValue(() => earlierTokens).toEqual([]);
+  const token = await createToken();
+  await openClient(url, { getToken: () => token }).append("docs/10", "b");
+
+  await pollValue(() => subscription.texts).toEqual(["a", "b"]);
+  expect(subscription.errors).toEqual([]);
+});
+
 test("a late revocation spares a token that was issued after the call", async () => {
   const adminToken = await cluster.createToken("backend", "admin");
   const { client, proxy } = await openProxiedClient(url, {

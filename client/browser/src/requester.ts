@@ -21,6 +21,8 @@ import type { TokenCache } from "./token-cache.js";
 const REFUSALS_BEFORE_FAILOVER = 4;
 /** A link that stays too slow for a body would otherwise block the log's later appends for ever. */
 const MAX_SLOW_UPLOADS = 2;
+/** A new token may be revoked too if its issuer is slow, or its clock is slightly behind. */
+const REVOCATION_DELAY_MILLIS = 1000;
 
 /** Counts the attempts of one write that were sent, and that no server has rejected. */
 export class Attempts {
@@ -65,6 +67,7 @@ export class Requester {
     let refusalCount = 0;
     let slowUploadCount = 0;
     let tokenRefreshed = false;
+    let revocationAwaited = false;
     // The repetition of a live read may wait, unless another request needs the connection.
     for (let urgent = true; ; urgent = !call.onChunk) {
       const connection = await this.connector.getConnection(
@@ -78,7 +81,10 @@ export class Requester {
         call,
       );
       if (response && !isRetryable(response)) {
-        if (tokenRefreshed || !refusesToken(response)) {
+        if (tokenRefreshed && !revocationAwaited && isRevocation(response)) {
+          revocationAwaited = true;
+          await sleep(REVOCATION_DELAY_MILLIS, call.signal);
+        } else if (tokenRefreshed || !refusesToken(response)) {
           return response;
         }
         this.tokens.discardToken(token);
@@ -142,6 +148,13 @@ function refusesToken(response: HttpResponse): boolean {
   return (
     !isSuccess(response) &&
     hasCode(parseError(response), "unauthorized", "forbidden")
+  );
+}
+
+function isRevocation(response: HttpResponse): boolean {
+  return (
+    response.status === 401 &&
+    parseError(response).message.includes("is revoked")
   );
 }
 
