@@ -10,6 +10,7 @@ import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -216,18 +217,18 @@ final class ReplicaPlanner {
   /** Moves replicas of {@code shards} from servers with many to the {@code receivers} with few. */
   void balanceReplicas(List<ShardConfiguration> shards, List<Server> receivers) {
     // If every shard has one replica in each zone, only the servers of a zone can be equal.
-    receivers.stream()
-        .collect(
-            groupingBy(
-                server -> layout.hasZonePerReplica() ? server.zone : "",
-                LinkedHashMap::new,
-                toList()))
-        .values()
-        .forEach(group -> balanceGroup(shards, group));
-    // A server with few partitions may need a replica of every shard, which raises the mean.
-    for (List<Server> partitions : layout.groupAvailablePartitions()) {
-      if (partitions.size() > 1 && partitions.stream().noneMatch(Server::hasLowDisk)) {
-        balanceGroup(shards, partitions);
+    if (!layout.hasZonePerReplica()) {
+      balanceGroup(shards, receivers);
+    }
+    // A small zone, host or server may need a replica of every shard, which raises the mean.
+    for (Function<Server, Object> domain :
+        List.<Function<Server, Object>>of(
+            server -> server.zone, server -> server.host, Server::getServerId)) {
+      for (List<Server> group :
+          receivers.stream().collect(groupingBy(domain, LinkedHashMap::new, toList())).values()) {
+        if (group.size() > 1 && group.size() < receivers.size()) {
+          balanceGroup(shards, group);
+        }
       }
     }
   }

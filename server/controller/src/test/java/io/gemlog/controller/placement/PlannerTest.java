@@ -208,6 +208,21 @@ class PlannerTest {
   }
 
   @Test
+  void serverThatJoinsTheLargestZoneTakesReplicasOfThatZone() {
+    placeShards(4, 80, 4);
+    for (int id = 5; id <= 13; id += 4) {
+      addServers(id, id);
+      for (int round = 0; round < 200; round++) {
+        planRound().forEach(change -> setShard(change.shard(), change.targets(), change.targets()));
+      }
+    }
+
+    assertThat(getShards())
+        .filteredOn(shard -> shard.targets().contains(13))
+        .hasSizeBetween(18, 22);
+  }
+
+  @Test
   void addedServersTakeReplicasFromLowDisks() {
     placeShards(3, 12, 1);
     addServers(4, 5);
