@@ -65,7 +65,8 @@ final class DiskMonitor {
   }
 
   /** {@code elapsedNanos} is the time since the last tick, less any pause of this process. */
-  void onTick(long nowNanos, long elapsedNanos, Collection<Peer> peers) {
+  void onTick(long nowNanos, long elapsedNanos, Peers allPeers) {
+    Collection<Peer> peers = allPeers.getRepresentatives();
     int responsiveCount = 0;
     int stalledCount = 0;
     int comparableCount = 0;
@@ -78,7 +79,8 @@ final class DiskMonitor {
       if (health.getSilenceNanos(nowNanos) < settings.failureTimeoutNanos()) {
         responsiveCount++;
         notFullCount += health.getSpace(nowNanos).isFull() ? 0 : 1;
-        ampleCount += health.getSpace(nowNanos) == DiskSpace.AMPLE ? 1 : 0;
+        ampleCount +=
+            health.getSpace(nowNanos) == DiskSpace.AMPLE && !allPeers.isDraining(peer) ? 1 : 0;
         stalledCount += health.getStallNanos() >= STALL_NANOS ? 1 : 0;
         anyPeerAdvances |=
             health.getStallNanos() < settings.stallTimeoutNanos() && !health.isQuarantined();

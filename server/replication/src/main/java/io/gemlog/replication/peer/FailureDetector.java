@@ -73,7 +73,7 @@ public final class FailureDetector {
   public void onTick(long nowNanos) {
     long pauseNanos =
         Math.max(0, nowNanos - lastTickNanos - schedule.getIntervalNanos() - tickNanos);
-    diskMonitor.onTick(nowNanos, nowNanos - lastTickNanos - pauseNanos, peers.getRepresentatives());
+    diskMonitor.onTick(nowNanos, nowNanos - lastTickNanos - pauseNanos, peers);
     lastTickNanos = nowNanos;
     if (pauseNanos > 2 * TICKS_PER_HEARTBEAT * tickNanos) {
       LOGGER.warn("The event loop paused for {} ms", TimeUnit.NANOSECONDS.toMillis(pauseNanos));

@@ -4,7 +4,6 @@ import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
-import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.SlowServer;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Leaving;
@@ -302,6 +301,7 @@ public final class Peers {
       for (int index = 1; index < servers.size() && lacksSparePeers(); index++) {
         int id = servers.get(index).id();
         if (!Partitions.isSameServer(id, self.serverId())
+            && servers.get(index).mayStoreCopy()
             && !representatives.containsKey(Partitions.getServerId(id))) {
           watchServer(id, previous);
         }
@@ -320,7 +320,7 @@ public final class Peers {
   private void updateClockSources() {
     Set<Address> sources = new HashSet<>(views.getView().getControllers());
     for (Peer peer : getRepresentatives()) {
-      if (!views.getView().getServer(peer.getMember().serverId()).draining()) {
+      if (!isDraining(peer)) {
         sources.add(peer.getAddress().withPartition(0));
       }
     }
@@ -329,8 +329,7 @@ public final class Peers {
 
   /** A faulty peer stays watched after its replicas have moved, or placement would return them. */
   private boolean needsReport(Peer peer) {
-    return (peer.isSlow() || peer.getStatus() == PeerStatus.FAILED)
-        && !views.getView().getServer(peer.getMember().serverId()).draining();
+    return (peer.isSlow() || peer.getStatus() == PeerStatus.FAILED) && !isDraining(peer);
   }
 
   private void watchServer(int serverId, Set<Peer> previous) {
@@ -363,11 +362,16 @@ public final class Peers {
     return !peer.isSlow()
         && !peer.getHealth().isQuarantined()
         && !peer.getHealth().getSpace(getNanoTime()).isFull()
-        && !views.getView().getServer(peer.getMember().serverId()).draining();
+        && !isDraining(peer);
+  }
+
+  /** Returns whether placement gives {@code peer} no replica. */
+  boolean isDraining(Peer peer) {
+    return views.getView().getServer(peer.getMember().serverId()).draining();
   }
 
   boolean hasSpareServer() {
-    return views.getView().getServerCount() > ShardConfiguration.REPLICATION_FACTOR;
+    return views.getView().hasSpareServer();
   }
 
   /** Returns whether {@code peer} shares no shard with this server, and so may not watch it. */
