@@ -105,6 +105,17 @@ final class ReadQuery extends FutureQuery<LogSlice> {
     if (!(result instanceof ReadResult page)) {
       return;
     }
+    long firstRetained = page.state().firstEntryNumber();
+    if (state == null
+        && range.bounds().hasTimeBound()
+        && page.range().firstEntryNumber() < firstRetained) {
+      fail(
+          new TrimmedException(
+              "the requested time precedes the retained entries of log=%s: firstEntryNumber=%d"
+                  .formatted(name, firstRetained),
+              firstRetained));
+      return;
+    }
     branchId = page.mark().branchId();
     LogState readState = state == null ? fixRange(page) : state;
     if (!addEntries(page.entries())) {

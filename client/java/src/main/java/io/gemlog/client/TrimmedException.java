@@ -1,6 +1,9 @@
 package io.gemlog.client;
 
-/** A trim or a delete has removed the next entry of a subscription or cursor. */
+/**
+ * A trim or a delete has removed the next entry of a subscription or cursor, or the position of a
+ * time.
+ */
 public sealed class TrimmedException extends GemlogException permits DeletedException {
   private static final long serialVersionUID = 1;
 

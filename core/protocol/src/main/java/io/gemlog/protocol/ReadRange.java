@@ -86,6 +86,29 @@ public record ReadRange(
   }
 
   /**
+   * Returns what a read of a trimmed log reports instead of {@code selected}. That begins before
+   * {@code firstRetainedNumber} if the read yields only a position, which a trim has removed or may
+   * have. For a time, the position is then unknown.
+   */
+  public EntryRange locateInTrimmedLog(
+      EntryRange selected, EntryRange withinTimes, long firstRetainedNumber, int maxEntries) {
+    if (selected.firstEntryNumber() != firstRetainedNumber
+        || fromEntryNumber >= firstRetainedNumber) {
+      return selected;
+    }
+    boolean endsEarlier =
+        untilMillis != ALL.untilMillis && withinTimes.lastEntryNumber() < firstRetainedNumber;
+    boolean startsEarlier =
+        sinceMillis != ALL.sinceMillis && maxEntries == 0 && lastCount == ALL.lastCount;
+    long first =
+        Math.max(
+            fromEntryNumber,
+            Math.min(
+                beforeEntryNumber, firstRetainedNumber - (endsEarlier || startsEarlier ? 1 : 0)));
+    return first < firstRetainedNumber ? new EntryRange(first, first - 1) : selected;
+  }
+
+  /**
    * Writes all but {@link #fromEntryNumber}, which every version of a read has: flags, and then the
    * bounds that differ from those of {@link #ALL}.
    */

@@ -30,6 +30,12 @@ final class ReadQuery extends Query<List<Entry>> {
   private EntryRange range = EntryRange.ofRetained(state);
   private boolean sealed;
 
+  /** Whether a bound of the read can lie among entries that a trim has removed. */
+  private boolean trimmed;
+
+  /** The {@link #range}, unless the result is a position among those entries. */
+  private EntryRange reportedRange = range;
+
   ReadQuery(ClientSession session, ShardService shard, Read request) {
     super(session, shard, request.requestId(), estimateFieldBytes(request));
     this.request = request;
@@ -154,6 +160,12 @@ final class ReadQuery extends Query<List<Entry>> {
   private @Nullable String captureState() {
     state = shard.getSealedLogs().getLogState(request.name());
     sealed = shard.getSealedLogs().isSealed(request.name());
+    trimmed =
+        state.firstEntryNumber() > request.range().fromEntryNumber()
+            && state.exists()
+            && !sealed
+            && request.range().hasOtherBounds()
+            && LogStart.of(state) != LogStart.START;
     selectEntries(EntryRange.ofRetained(state));
     boolean resetTtl = request.maxEntries() > 0 && !request.keepsTtl();
     var delay = shard.findReadDelay(request.name(), state, resetTtl);
@@ -171,6 +183,13 @@ final class ReadQuery extends Query<List<Entry>> {
 
   private void selectEntries(EntryRange withinTimes) {
     range = request.range().selectEntries(withinTimes, state.lastEntryNumber());
+    reportedRange =
+        trimmed
+            ? request
+                .range()
+                .locateInTrimmedLog(
+                    range, withinTimes, state.firstEntryNumber(), request.maxEntries())
+            : range;
   }
 
   private long getThroughEntryNumber() {
@@ -184,7 +203,7 @@ final class ReadQuery extends Query<List<Entry>> {
   @Override
   ClientMessage createResponse(List<Entry> entries) {
     ReadResult result =
-        new ReadResult(request.requestId(), state, entries, shard.getHistoryMark(), range);
+        new ReadResult(request.requestId(), state, entries, shard.getHistoryMark(), reportedRange);
     if (!sealed) {
       return result;
     }

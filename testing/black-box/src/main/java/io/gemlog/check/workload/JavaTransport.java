@@ -9,6 +9,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.client.RejectedException;
+import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
@@ -50,7 +51,16 @@ final class JavaTransport {
       case Request.ReadLast(int maxEntries) ->
           convertResult(client.readLast(log, maxEntries), JavaTransport::convertSlice);
       case Request.ReadBounded(ReadRange range, int maxEntries) ->
-          convertResult(client.read(log, range, maxEntries), JavaTransport::convertSlice);
+          client
+              .read(log, range, maxEntries)
+              .thenApply(JavaTransport::convertSlice)
+              .exceptionally(
+                  failure ->
+                      range.hasTimeBound()
+                              && failure.getCause() instanceof TrimmedException trim
+                              && trim.getFirstEntryNumber() > 1
+                          ? new Outcome.Rejected(trim.toString())
+                          : convertFailure(failure));
       case Request.ListLogs() -> convertResult(client.list(log), Outcome.Names::new);
     };
   }

@@ -58,6 +58,17 @@ final class TimeHistory {
     EntryRange range = slice.range();
     long first = range.firstEntryNumber();
     long last = range.lastEntryNumber();
+    if (first < state.firstEntryNumber()) {
+      P2_DENSITY.check(
+          range.getEntryCount() == 0
+              && !request.hasTimeBound()
+              && first == Math.max(request.fromEntryNumber(), request.beforeEntryNumber()),
+          "log=%s selected the trimmed %s for %s",
+          name,
+          range,
+          request);
+      return;
+    }
     long minFirst =
         Math.clamp(
             request.fromEntryNumber(), state.firstEntryNumber(), state.lastEntryNumber() + 1);

@@ -10,6 +10,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.GemlogException;
 import io.gemlog.client.IncompleteListingException;
 import io.gemlog.client.LogSlice;
+import io.gemlog.client.TrimmedException;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.ReadRange;
@@ -191,7 +192,16 @@ public final class CheckedClient {
     check(
         client.read(log.getName(), range, maxEntries),
         slice -> log.observeBoundedSlice(slice, range, maxEntries, bounds),
-        log::observeFailure);
+        failure -> {
+          INTEGRITY.check(
+              !(failure instanceof TrimmedException trim)
+                  || (range.hasTimeBound() && trim.getFirstEntryNumber() > range.fromEntryNumber()),
+              "log=%s failed %s with %s",
+              log.getName(),
+              range,
+              failure);
+          log.observeFailure(failure);
+        });
   }
 
   void readState(LogHistory log) {

@@ -85,7 +85,8 @@ public final class ReadCommand extends LogCommand {
         EntryPrinter printer = EntryPrinter.create(streams.output(), json)) {
       LogSlice slice;
       try {
-        slice = client.read(log, bounds, /* maxEntries= */ 0).join();
+        // Without an entry, the read would ask for the position of --since, which may be trimmed.
+        slice = client.read(log, bounds, /* maxEntries= */ bounds.hasTimeBound() ? 1 : 0).join();
       } catch (CompletionException e) {
         if (e.getCause() instanceof IncompleteLogException incomplete) {
           printSurviving(client, printer, incomplete.getSurvivingSlice().range());

@@ -36,6 +36,17 @@ final class HttpParameterAcceptanceTest {
   }
 
   @Test
+  void timeBeforeTheRetainedEntriesIsReportedAsTrimmed() {
+    api.send("POST", path, "b", BINARY);
+    api.send("POST", "/v1/trim/" + log + "?before=2", "");
+
+    assertError(api.send("GET", path + "?until=1&last=0", ""), 410, "trimmed");
+    assertError(api.send("GET", path + "?since=1&limit=0", ""), 410, "trimmed");
+    assertThat(api.send("GET", path + "?since=1", "").body()).isEqualTo("b");
+    assertThat(api.send("GET", path + "?since=1&live=long-poll", "").body()).isEqualTo("b");
+  }
+
+  @Test
   void retentionAndFenceAddressTheAwarenessLog() {
     String query = "?awareness=default";
     assertThat(api.send("POST", path + query, "x", BINARY).statusCode()).isEqualTo(204);

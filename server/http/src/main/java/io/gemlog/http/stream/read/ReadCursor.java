@@ -224,12 +224,16 @@ public final class ReadCursor {
             log, key.bounds(), key.maxEntries(), MAX_PAGE_BYTES, PropertySummary.KEYS);
     return read.exceptionallyCompose(
         failure ->
-            failure instanceof IncompleteLogException sealed
-                    && !sealed.getSurvivingSlice().entries().isEmpty()
-                ? CompletableFuture.completedFuture(
-                    SealedPages.selectSurviving(
-                        log, sealed, key.acceptsSealedLog(), exchange.getOffsets()))
-                : read);
+            switch (failure) {
+              case IncompleteLogException sealed
+                  when !sealed.getSurvivingSlice().entries().isEmpty() ->
+                  CompletableFuture.completedFuture(
+                      SealedPages.selectSurviving(
+                          log, sealed, key.acceptsSealedLog(), exchange.getOffsets()));
+              case TrimmedException removal ->
+                  CompletableFuture.failedFuture(StreamErrors.createRemoved(removal));
+              default -> read;
+            });
   }
 
   CompletableFuture<LogSlice> restartTtl() {
