@@ -17,6 +17,9 @@ final class HeadBudget {
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
+  /** The {@link IncompleteHeads} have a limit of their own, or they would refuse complete ones. */
+  private final AtomicLong incompleteBytes = new AtomicLong();
+
   HeadBudget(long bufferBytes) {
     this.limitBytes = Math.max(bufferBytes / 4, 1 << 20);
   }
@@ -33,6 +36,14 @@ final class HeadBudget {
               .formatted(limitBytes));
     }
     return headBytes;
+  }
+
+  void addIncompleteBytes(int bytes) {
+    incompleteBytes.addAndGet(bytes);
+  }
+
+  boolean exceedsIncompleteLimit() {
+    return incompleteBytes.get() > limitBytes;
   }
 
   void releaseBytes(int bytes) {

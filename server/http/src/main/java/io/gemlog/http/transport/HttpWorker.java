@@ -69,6 +69,7 @@ final class HttpWorker {
   final long idleTimeoutNanos;
   private final NettyRuntime runtime;
   private final ReadScheduler readScheduler;
+  private final IncompleteHeads incompleteHeads;
   private final HostPolicy hosts;
   private final @Nullable NodeCredentials credentials;
   private final Map<String, Route> routes;
@@ -116,6 +117,7 @@ final class HttpWorker {
             .toList();
     this.budget = limits.budget();
     this.headBudget = limits.heads();
+    this.incompleteHeads = new IncompleteHeads(headBudget);
     this.memoryQueue = memoryQueue;
     this.watches = watches;
     this.chunkPacer = new ChunkPacer(runtime::getNanoTime, runtime::schedule);
@@ -180,7 +182,7 @@ final class HttpWorker {
     }
     pipeline.addLast(
         new ProtocolDetector(connection::onInput, () -> switchToHttp2(connection)),
-        new RequestDecoder(connection::onInput),
+        new RequestDecoder(connection::onInput, incompleteHeads),
         connection);
     connections.put(channel, connection);
     watchedConnections.add(connection);
