@@ -41,8 +41,8 @@ One bad time source moves every clock, and the median then deleted every log wit
 
 The cost: no node can tell a long outage of all nodes from a jump during a short one. After an outage of over 90 s, logs expire late by its length until `admin confirm-time`. On real processes that restarted 30 days ahead, a log with a day left survived, the status named the command, and the log expired after it.
 
-The stored time never falls. A cluster that was bootstrapped, or confirmed, with a clock far ahead has no limit until that time is reached.
+At first the stored time never fell. An operator can now [lower it](confirm-time-from-a-fast-clock.md).
 
 ## Not covered
 
-Entry timestamps, token expiry and certificate validity use the local wall clock, and `ttl-seconds` uses the primary's monotonic clock. Nodes on one machine share a clock but count separately.
+Timestamps and tokens later got [a bound of their own](time-bounds.md). `ttl-seconds` uses the primary's monotonic clock. Nodes on one machine share a clock but count separately.

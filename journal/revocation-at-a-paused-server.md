@@ -30,11 +30,8 @@ Four servers and three controllers with TLS, on a busy machine.
 
 The cost with credentials is one reading of the clock for each request and each page of a live read. It was not measured.
 
-## What remains
+## What remained
 
-- A request that a server accepted before the revocation, or within the lease, can take effect later, like any write with an unknown outcome. A quota of 0 stops those.
-- Servers that are cut off from the controllers together renew each other's leases. They cannot tell that from an outage of the controllers.
-- Presence ends only at its next periodic check.
-- The lease uses the monotonic clock, which may stand still while a whole machine is suspended.
+Writes in flight, servers that were cut off together, presence and suspended machines. [Tests at the primaries](token-checks-at-the-work.md) later covered those.
 
 **Tests.** `ViewLeaseTest`, `TenantAcceptanceTest`, `NodeTrustTest`.
