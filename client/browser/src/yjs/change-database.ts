@@ -1,7 +1,10 @@
 import { rtop } from "lib0/indexeddb";
+import { toError } from "../errors.js";
+import { getBackoffMillis, sleep } from "../timing.js";
 
 const DATABASE_NAME = "gemlog";
 const STORE_NAME = "yjs-changes";
+const MAX_OPEN_ATTEMPTS = 10;
 
 /** The subject of a change that was made without a token. */
 export const NO_SUBJECT = "";
@@ -39,10 +42,12 @@ export class ChangeDatabase {
 
   /** All providers of a page share one connection. */
   static open(): Promise<ChangeDatabase> {
-    return (sharedDatabase ??= ChangeDatabase.connect().catch((error) => {
-      sharedDatabase = undefined;
-      throw error;
-    }));
+    return (sharedDatabase ??= ChangeDatabase.connectRepeatedly().catch(
+      (error) => {
+        sharedDatabase = undefined;
+        throw error;
+      },
+    ));
   }
 
   /** `listener` runs when the records may have been deleted. The result removes it. */
@@ -51,11 +56,31 @@ export class ChangeDatabase {
     return () => void closeListeners.delete(listener);
   }
 
+  /** Chromium aborts an `open` while it is clearing the site's data, and that follows the `close` event. */
+  private static async connectRepeatedly(): Promise<ChangeDatabase> {
+    for (let attemptCount = 1; ; attemptCount++) {
+      try {
+        return await ChangeDatabase.connect();
+      } catch (error) {
+        if (
+          toError(error).name !== "AbortError" ||
+          attemptCount === MAX_OPEN_ATTEMPTS
+        ) {
+          throw error;
+        }
+        await sleep(getBackoffMillis(attemptCount));
+      }
+    }
+  }
+
   private static async connect(): Promise<ChangeDatabase> {
     const request = indexedDB.open(DATABASE_NAME, 1);
     request.onupgradeneeded = () =>
       request.result.createObjectStore(STORE_NAME, { keyPath: "key" });
-    const database = (await rtop(request)) as IDBDatabase;
+    const database = await new Promise<IDBDatabase>((resolve, reject) => {
+      request.onsuccess = () => resolve(request.result);
+      request.onerror = () => reject(request.error!);
+    });
     database.onversionchange = database.onclose = () => {
       sharedDatabase = undefined;
       database.close();

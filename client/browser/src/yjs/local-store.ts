@@ -138,6 +138,7 @@ export class LocalStore {
 
   /** Stores the whole document if anything is unsaved, so that it opens without a server. */
   ensureCheckpoint(): void {
+    this.hasUnsavedSubdocuments ||= this.context.hasUnsavedSubdocuments();
     if (!this.checkpoint || this.isCheckpointStale) {
       this.writeCheckpoint();
     }
