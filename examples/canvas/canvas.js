@@ -1,4 +1,4 @@
-import { GemlogClient } from "@gemlog/client";
+import { GemlogClient, RejectedError } from "@gemlog/client";
 import { GemlogProvider } from "@gemlog/client/yjs";
 import * as Y from "yjs";
 import { bindDrawing, getElement } from "./drawing.js";
@@ -8,14 +8,39 @@ import { bindPeople } from "./people.js";
 // @ts-expect-error The bundler in site.js defines it.
 const defaultUrls = DEFAULT_SERVER_URLS;
 const parameters = new URLSearchParams(location.search);
+let isFirstTokenRequest = true;
 
+/** After these errors, a provider never saves again. */
+const FINAL_CODES = [
+  "deleted",
+  "history-changed",
+  "subject-changed",
+  "wrong-snapshot",
+];
+/** While the log refuses for these reasons, a stroke cannot be saved. */
+const REFUSAL_CODES = [...FINAL_CODES, "closed", "forbidden", "invalid"];
+
+/** Without the backend, the previous token still tells whose stored strokes to show. */
 async function fetchToken() {
-  const response = await fetch(
-    parameters.has("view") ? "viewer-token" : "editor-token",
-  );
-  const text = await response.text();
-  if (!response.ok) throw new Error(text);
-  return text;
+  const path = parameters.has("view") ? "viewer-token" : "editor-token";
+  try {
+    const response = await fetch(path);
+    const text = await response.text();
+    if (!response.ok) throw new Error(text);
+    localStorage.setItem(path, text);
+    return text;
+  } catch (error) {
+    const previous = isFirstTokenRequest ? localStorage.getItem(path) : null;
+    if (previous === null) throw error;
+    return previous;
+  } finally {
+    isFirstTokenRequest = false;
+  }
+}
+
+/** @param {Error | undefined} error @param {string[]} codes */
+function hasCode(error, codes) {
+  return error instanceof RejectedError && codes.includes(error.code);
 }
 
 /** @param {string} state @param {string} problem */
@@ -33,7 +58,10 @@ function showSaveState({ saveState, error, hasUnsavedChanges }) {
     const warning = hasUnsavedChanges
       ? "Some strokes are not saved yet.\n"
       : "";
-    showStatus(saveState, warning + error.message);
+    const advice = hasCode(error, FINAL_CODES)
+      ? "\nReload the page to continue."
+      : "";
+    showStatus(saveState, warning + error.message + advice);
   } else {
     showStatus(saveState === "offline" ? "connecting" : saveState, "");
   }
@@ -55,7 +83,10 @@ function openDrawing() {
     if (provider.hasUnsavedChanges) event.preventDefault();
   });
   const options = { editable: !parameters.has("view") };
-  bindDrawing(doc, provider.awareness, options);
+  bindDrawing(doc, provider.awareness, {
+    ...options,
+    acceptsStrokes: () => !hasCode(provider.error, REFUSAL_CODES),
+  });
   bindPeople(provider.awareness, options);
 }
 

@@ -15,8 +15,8 @@ export function getElement(selector) {
   return /** @type {HTMLElement} */ (document.querySelector(selector));
 }
 
-/** @param {Y.Doc} doc @param {Awareness} awareness @param {{ editable: boolean }} options */
-export function bindDrawing(doc, awareness, { editable }) {
+/** @param {Y.Doc} doc @param {Awareness} awareness @param {{ editable: boolean, acceptsStrokes: () => boolean }} options */
+export function bindDrawing(doc, awareness, { editable, acceptsStrokes }) {
   /** @type {Y.Array<Segment>} */
   const segments = doc.getArray("segments");
   let frameId = 0;
@@ -24,7 +24,7 @@ export function bindDrawing(doc, awareness, { editable }) {
     cancelAnimationFrame(frameId);
     frameId = requestAnimationFrame(() => drawSegments(segments));
   });
-  if (editable) trackPointers(segments, awareness);
+  if (editable) trackPointers(segments, awareness, acceptsStrokes);
 }
 
 /** @param {number} clientId */
@@ -56,8 +56,11 @@ function getPoint({ offsetX, offsetY }) {
   return [Math.round(offsetX * scale), Math.round(offsetY * scale)];
 }
 
-/** Each finger draws a stroke of its own. @param {Y.Array<Segment>} segments @param {Awareness} awareness */
-function trackPointers(segments, awareness) {
+/**
+ * Each finger draws a stroke of its own.
+ * @param {Y.Array<Segment>} segments @param {Awareness} awareness @param {() => boolean} acceptsStrokes
+ */
+function trackPointers(segments, awareness, acceptsStrokes) {
   const color = getColor(awareness.clientID);
   /** @type {Map<number, Point>} */
   const pointsByPointerId = new Map();
@@ -69,7 +72,7 @@ function trackPointers(segments, awareness) {
     const point = getPoint(event);
     const previousPoint = pointsByPointerId.get(event.pointerId);
     if (event.isPrimary) awareness.setLocalStateField("cursor", point);
-    if (!previousPoint) return;
+    if (!previousPoint || !acceptsStrokes()) return;
     segments.push([{ from: previousPoint, to: point, color }]);
     pointsByPointerId.set(event.pointerId, point);
   });

@@ -541,6 +541,7 @@ export class GemlogClient {
 
   /** Joins the presence of `log`, which is never stored and needs only `read`. It counts as a subscription. */
   presence(log: LogAddress, options?: PresenceOptions): Presence {
+    this.tokens.enableEarlyRenewal();
     return new PresenceSession(
       this.requester,
       this.subscriptions,

@@ -16,7 +16,6 @@ import {
 import { decodeText } from "./messages.js";
 import type {
   PutSnapshotOptions,
-  RequestOptions,
   Retention,
   Snapshot,
   SnapshotInfo,

@@ -1,14 +1,22 @@
 import { RejectedError, toError } from "./errors.js";
 import { decodeBase64 } from "./http-api.js";
 import { decodeText } from "./messages.js";
-import { getBackoffMillis, raceAbort, sleep } from "./timing.js";
+import {
+  addAbortListener,
+  getBackoffMillis,
+  raceAbort,
+  sleep,
+} from "./timing.js";
 import type { ClientOptions } from "./types.js";
 
 const CALLBACK_TIMEOUT_MILLIS = 30_000;
+const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
 /** Shares one call of `getToken` among all requests, until a server refuses its result. */
 export class TokenCache {
   private token?: Promise<string | undefined>;
+  private renewsEarly = false;
+  private renewalDelay?: AbortController;
   private subject?: string;
   private resolveSubject?: (subject: string) => void;
   private readonly firstSubject = new Promise<string>(
@@ -23,7 +31,62 @@ export class TokenCache {
   ) {}
 
   getToken(): Promise<string | undefined> {
-    return (this.token ??= this.fetchToken());
+    if (!this.token) {
+      this.token = this.fetchToken();
+      void this.renewBeforeExpiry(this.token);
+    }
+    return this.token;
+  }
+
+  /** A server keeps the presence of an expired token for only a second, which `getToken` may exceed. */
+  enableEarlyRenewal(): void {
+    if (!this.renewsEarly) {
+      this.renewsEarly = true;
+      void this.renewBeforeExpiry(this.token);
+    }
+  }
+
+  /** Makes one attempt. After a failure, or the same token again, a refusal leads to the next call. */
+  private async renewBeforeExpiry(token: TokenCache["token"]): Promise<void> {
+    const { signal } = this.lifetime;
+    const { iat = 0, exp } =
+      (this.renewsEarly && parseClaims(await token)) || {};
+    if (exp === undefined) {
+      return;
+    }
+    // The page's clock may be wrong, or the token may be an old one.
+    const lifetimeMillis = 1000 * (exp - iat);
+    const clockMillis = 1000 * exp - Date.now();
+    const remainingMillis = Math.min(
+      lifetimeMillis,
+      clockMillis > 0 ? clockMillis : Infinity,
+      MAX_TIMER_MILLIS,
+    );
+    this.renewalDelay?.abort();
+    const delay = (this.renewalDelay = new AbortController());
+    const removeListener = addAbortListener(signal, () => delay.abort());
+    await sleep(
+      Math.max(remainingMillis / 2, remainingMillis - CALLBACK_TIMEOUT_MILLIS),
+      delay.signal,
+    );
+    removeListener();
+    if (delay.signal.aborted || this.token !== token) {
+      return;
+    }
+    const next = await this.runCallback().catch(() => undefined);
+    if (this.token === token && (parseClaims(next)?.exp ?? 0) > exp) {
+      this.token = Promise.resolve(next);
+      void this.renewBeforeExpiry(this.token);
+    }
+  }
+
+  private async runCallback(): Promise<string | undefined> {
+    const token = await raceAbort(
+      Promise.resolve(this.callback?.()),
+      AbortSignal.timeout(CALLBACK_TIMEOUT_MILLIS),
+    );
+    this.checkSubject(parseClaims(token)?.sub);
+    return token;
   }
 
   /** Resolves to the subject of every token of this client, or to "" without a callback. An empty or malformed token delays that. */
@@ -46,11 +109,7 @@ export class TokenCache {
       failureCount++
     ) {
       try {
-        const token = await raceAbort(
-          Promise.resolve(this.callback()),
-          AbortSignal.timeout(CALLBACK_TIMEOUT_MILLIS),
-        );
-        this.checkSubject(parseSubject(token));
+        const token = await this.runCallback();
         this.onResult();
         return token;
       } catch (cause) {
@@ -81,14 +140,15 @@ export class TokenCache {
 }
 
 /** Returns undefined for a malformed token, which a secure server refuses. */
-function parseSubject(token: string): string | undefined {
+function parseClaims(
+  token = "",
+): { sub?: string; iat?: number; exp?: number } | undefined {
   try {
     const [, claims = ""] = token
       .replace(/-/g, "+")
       .replace(/_/g, "/")
       .split(".");
-    return (JSON.parse(decodeText(decodeBase64(claims))) as { sub?: string })
-      .sub;
+    return JSON.parse(decodeText(decodeBase64(claims))) as object;
   } catch {
     return undefined;
   }

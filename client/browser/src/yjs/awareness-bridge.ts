@@ -24,6 +24,9 @@ const DENIAL_DELAY_MILLIS = 60_000;
 /** Precedes a state that is also in presence, which alone knows when its editor has left. */
 const EMPTY_UPDATE = Uint8Array.of(0);
 
+/** The latest clock that any `Awareness` of each document has sent. A new instance counts from 0. */
+const sentClocks = new WeakMap<Awareness["doc"], number>();
+
 type Changes = Record<"added" | "updated" | "removed", number[]>;
 
 /**
@@ -45,8 +48,7 @@ export class AwarenessBridge {
     const { log, signal } = context;
     this.log = { log, awareness: "default", bridge: true };
     awareness.on("update", this.handleUpdate);
-    // The new clock value supersedes the removal that an earlier connection has sent.
-    awareness.setLocalState(awareness.getLocalState());
+    this.queueOwnState();
     globalThis.addEventListener?.("pagehide", () => this.sendRemoval(), {
       signal,
     });
@@ -96,6 +98,7 @@ export class AwarenessBridge {
     states: Awareness["states"],
     signal: AbortSignal,
   ): Promise<void> {
+    advanceClock(this.awareness);
     const update = encodeAwarenessUpdate(
       this.awareness,
       [this.awareness.clientID],
@@ -192,5 +195,14 @@ export class AwarenessBridge {
     removeAwarenessStates(awareness, others, this.context.origin);
     // With their clock values, the next connection would ignore their current states.
     others.forEach((client) => awareness.meta.delete(client));
+  }
+}
+
+/** Receivers ignore a state whose clock is not above that of the previous state or removal. */
+function advanceClock({ doc, meta, clientID }: Awareness): void {
+  const own = meta.get(clientID);
+  if (own) {
+    own.clock = Math.max(own.clock, (sentClocks.get(doc) ?? 0) + 1);
+    sentClocks.set(doc, own.clock);
   }
 }

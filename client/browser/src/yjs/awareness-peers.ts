@@ -9,6 +9,16 @@ interface Peer extends AwarenessEntry {
   claimedId: number;
 }
 
+const peersByAwareness = new WeakMap<Awareness, AwarenessPeers>();
+
+/** Returns the peers that all providers of `awareness` share, so that one's leaving removes no state of another's. */
+export function getPeers(awareness: Awareness): AwarenessPeers {
+  const peers =
+    peersByAwareness.get(awareness) ?? new AwarenessPeers(awareness);
+  peersByAwareness.set(awareness, peers);
+  return peers;
+}
+
 /**
  * Shows the states of presence connections in an `Awareness`. The server has ordered them and says
  * who has left, so neither the clocks nor the timeout of `y-protocols` apply.
@@ -19,10 +29,7 @@ export class AwarenessPeers {
   private readonly connectionIdsByClientId = new Map<number, string[]>();
   private readonly changedIds = new Set<number>();
 
-  constructor(
-    private readonly awareness: Awareness,
-    private readonly origin: unknown,
-  ) {}
+  constructor(private readonly awareness: Awareness) {}
 
   findSubject(clientId: number): string | undefined {
     return this.findPeer(clientId)?.subject;
@@ -61,9 +68,10 @@ export class AwarenessPeers {
     }
   }
 
-  removeAllPeers(): void {
-    [...this.peersByConnectionId.keys()].forEach((id) => this.removePeer(id));
-    this.emitChanges();
+  removePeers(connectionIdPrefix: string): void {
+    [...this.peersByConnectionId.keys()]
+      .filter((id) => id.startsWith(connectionIdPrefix))
+      .forEach((id) => this.removePeer(id));
   }
 
   private removePeer(connectionId: string): void {
@@ -88,8 +96,8 @@ export class AwarenessPeers {
     return this.peersByConnectionId.get(connectionId ?? "");
   }
 
-  emitChanges(): void {
-    const { awareness, origin } = this;
+  emitChanges(origin: unknown): void {
+    const { awareness } = this;
     const added: number[] = [];
     const updated: number[] = [];
     const removed: number[] = [];

@@ -1,15 +1,18 @@
+import { uuidv4 } from "lib0/random";
 import { encodeAwarenessUpdate, type Awareness } from "y-protocols/awareness";
 import { hasCode, toError } from "../errors.js";
 import { addAbortListener, raceAbort, sleep } from "../timing.js";
 import type { Presence, PresenceChange } from "../types.js";
 import { AwarenessBridge } from "./awareness-bridge.js";
 import { decodeAwarenessUpdate } from "./awareness-format.js";
-import { AwarenessPeers } from "./awareness-peers.js";
+import { getPeers, type AwarenessPeers } from "./awareness-peers.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 
 /** Exchanges awareness states through the presence of the document's awareness log. */
 export class AwarenessSync {
   readonly peers: AwarenessPeers;
+  /** Tells the connections of this presence from the others in `peers`. */
+  private readonly idPrefix = uuidv4();
   private presence?: Presence;
   /** The client id and the state that `presence` has. */
   private sentText?: string;
@@ -21,7 +24,7 @@ export class AwarenessSync {
     private readonly context: Context,
     private readonly awareness: Awareness,
   ) {
-    this.peers = new AwarenessPeers(awareness, context.origin);
+    this.peers = getPeers(awareness);
     awareness.on("update", this.handleUpdate);
     addAbortListener(context.signal, () => {
       awareness.off("update", this.handleUpdate);
@@ -63,7 +66,8 @@ export class AwarenessSync {
     this.presence = undefined;
     this.logMarkerIds.clear();
     this.updateBridge();
-    this.peers.removeAllPeers();
+    this.peers.removePeers(this.idPrefix);
+    this.peers.emitChanges(this.context.origin);
   }
 
   private readonly handleUpdate = (_: unknown, origin: unknown): void => {
@@ -98,14 +102,14 @@ export class AwarenessSync {
       }
       this.reportErrors(() =>
         this.peers.setPeer(
-          connectionId,
+          this.idPrefix + connectionId,
           subject,
           value?.length ? decodeAwarenessUpdate(value)[0] : undefined,
         ),
       );
     }
     this.updateBridge();
-    this.reportErrors(() => this.peers.emitChanges());
+    this.reportErrors(() => this.peers.emitChanges(this.context.origin));
   }
 
   private reportErrors(action: () => void): void {
