@@ -1,5 +1,5 @@
-/* The controllers reboot, and their log may return to a snapshot. The servers' disks are intact,
- * but a server may lose power before it has stored its view. controllers.md describes the property
+/* The controllers reboot, and their log may return to a snapshot. A server may lose power before
+ * it has stored its view, and up to LOST servers return without their disks. controllers.md describes the property
  * and the rules. */
 
 #ifndef VERSIONS
@@ -7,6 +7,9 @@
 #endif
 #ifndef RECORDS
 #define RECORDS 2
+#endif
+#ifndef LOST
+#define LOST 0
 #endif
 #define SERVERS 3
 #define ALL_SERVERS 7
@@ -22,6 +25,8 @@
 #define STORED_SOLE_MEMBER 9
 #define ESTABLISHED_WITNESS 10
 #define STORED_APPOINTMENT 11
+#define TWO_LOST_VIEWS 12
+#define LAST_VIEW 13
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -47,8 +52,8 @@ typedef Log {
 }
 
 Log log, snapshot;
-bool has_rebooted, is_floor_outdated;
-byte awaited_servers, possible_successors;
+bool has_rebooted, is_floor_outdated, awaits_operator;
+byte awaited_servers, possible_successors, lost_servers;
 
 /* A server learns of a version at the moment of acting on it, so only what it stores is state. */
 Configuration stored[SERVERS];
@@ -62,12 +67,16 @@ byte tails[SERVERS];
 
 /* History: the property reads it, and the protocol does not. */
 byte commit_count;
+bool has_lost_last_view; /* Of two servers that could have made the next decision, one is lost. */
+byte sole_committers; /* The servers that have committed as the only member. */
 
-hidden byte i, found, p2_holds;
+hidden byte i, found, was_frozen, p2_holds;
 
 #define IS_CURRENT(configuration) (configuration.version == log.current.version)
 #define IS_FROZEN (((log.current.copies | possible_successors) & awaited_servers) != 0)
-#define CAN_DECIDE (!IS_FROZEN && log.current.version < VERSIONS)
+#define COUNT(set) (((set) & 1) + (((set) >> 1) & 1) + (((set) >> 2) & 1))
+#define DECIDING_SERVERS (log.current.copies | possible_successors)
+#define CAN_DECIDE (!IS_FROZEN && !awaits_operator && log.current.version < VERSIONS)
 
 inline copy_configuration(source, target) {
   target.version = source.version;
@@ -114,9 +123,17 @@ inline await_successors() {
 /* Running copies commit as if they had shown their views. An undecided proposal keeps them from
  * committing without its possible successors. */
 inline try_commit(p) {
-  WHEN(!IS_FROZEN)
+  WHEN(!IS_FROZEN && !awaits_operator && (log.current.copies & lost_servers) == 0)
     WHEN(HAS(STORED_COMMIT)) store_view(p) END;
-    p2_holds = tails[p] == commit_count;
+    /* An acknowledgment follows its sender's view. Only a lost disk needs this. */
+    for (i : 0 .. SERVERS - 1) {
+      WHEN(LOST > 0 && CONTAINS(log.current.copies, i)) store_view(i) END
+    }
+    WHEN(LOST > 0 && !has_rebooted && IS_SINGLE(log.current.members))
+      sole_committers = sole_committers | SET(p)
+    END;
+    p2_holds = (tails[p] == commit_count
+      || (IS_SINGLE(lost_servers) && (lost_servers & sole_committers) != 0 && !has_lost_last_view));
     assert(p2_holds);
     commit_count++;
     for (i : 0 .. SERVERS - 1) {
@@ -180,7 +197,16 @@ end:
       print_state('a')
     }
   :: d_step {
+      CONTAINS(awaited_servers, s) && COUNT(lost_servers) < LOST && !CONTAINS(lost_servers, s) ->
+      lost_servers = lost_servers | SET(s);
+      clear_configuration(stored[s]);
+      proposed_successors[s] = 0;
+      tails[s] = 0;
+      print_state('l')
+    }
+  :: d_step {
       CONTAINS(awaited_servers, s) ->
+      was_frozen = IS_FROZEN;
       WHEN(HAS(VIEW_ADOPTION) && IS_FROZEN && stored[s].version > log.current.version)
         copy_configuration(stored[s], log.current);
         established_witnesses = established_witnesses & log.current.copies & ~log.current.members;
@@ -191,6 +217,12 @@ end:
         possible_successors = possible_successors | proposed_successors[s]
       END;
       awaited_servers = awaited_servers & ~SET(s);
+      WHEN(was_frozen && !IS_FROZEN)
+        found = COUNT(DECIDING_SERVERS & lost_servers);
+        has_lost_last_view = found == 1 && COUNT(DECIDING_SERVERS) <= 2;
+        awaits_operator = (awaits_operator || (HAS(TWO_LOST_VIEWS) && found >= 2)
+          || (HAS(LAST_VIEW) && has_lost_last_view))
+      END;
       clear_configuration(stored[s]);
       proposed_successors[s] = 0;
       print_state('s')
@@ -202,7 +234,7 @@ end:
     }
   /* `servers` are the next members, or the responders of a recovery. */
   :: atomic {
-      (CAN_DECIDE && !CONTAINS(awaited_servers, s)
+      (CAN_DECIDE && !CONTAINS(awaited_servers | lost_servers, s)
         && (log.current.is_fenced || CONTAINS(log.current.members, s))) ->
       if :: servers = SET((s + 1) % SERVERS) :: witnesses = SET((s + 1) % SERVERS) :: skip fi;
       if
@@ -211,10 +243,10 @@ end:
       :: skip
       fi;
       d_step {
-        servers = (servers & ~awaited_servers) | SET(s);
+        servers = (servers & ~awaited_servers & ~lost_servers) | SET(s);
         if
         :: log.current.is_fenced -> try_reopen(s, servers)
-        :: else -> change_copies(s, servers, (servers | (witnesses & ~awaited_servers)))
+        :: else -> change_copies(s, servers, (servers | (witnesses & ~awaited_servers & ~lost_servers)))
         fi;
         servers = 0;
         witnesses = 0;

@@ -86,7 +86,7 @@ final class BlockedShardSearch {
       return new BlockedShard(
           shard.shard(),
           (shard.mayBeSuperseded()
-                  ? "a server that the forced recovery declared lost may have continued the shard: confirm that the surviving disks missed no append and were not restored to an earlier state"
+                  ? "the controllers may lack decisions, and servers whose disks are lost or restored may have continued the shard: confirm that the surviving disks missed no append and were not restored to an earlier state"
                   : incompleteReasons.get(shard.shard())
                       + ": confirm that it was not restored to an earlier state")
               + ", or else salvage the shard",

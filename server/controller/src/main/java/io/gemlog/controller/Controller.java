@@ -197,10 +197,11 @@ public final class Controller implements Node {
     publisher.requestPush();
   }
 
-  private void handleView(int serverId, ClusterDelta view, long diskIncarnation) {
+  private void handleView(
+      int serverId, ClusterDelta view, long diskIncarnation, boolean diskReplaced) {
     formation.handleView(serverId, view, diskIncarnation);
     if (leader != null) {
-      leader.getRebootGuard().handleView(serverId, view);
+      leader.getRebootGuard().handleView(serverId, view, diskIncarnation, diskReplaced);
     }
   }
 
@@ -305,7 +306,8 @@ public final class Controller implements Node {
           if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {
             serverViewIndex = Math.max(serverViewIndex, stored.delta().index());
           }
-          handleView((int) peer.id(), stored.delta(), stored.diskIncarnation());
+          handleView(
+              (int) peer.id(), stored.delta(), stored.diskIncarnation(), stored.diskReplaced());
         }
         case UndecidedProposals undecided when role == Role.SERVER -> {
           if (leader != null) {
@@ -354,7 +356,8 @@ public final class Controller implements Node {
           publisher.handleFetch(request, connection);
         }
         case ViewUpdate update when role == Role.SERVER ->
-            handleView((int) peer.id(), update.delta(), ViewCollection.RUNNING);
+            handleView(
+                (int) peer.id(), update.delta(), ViewCollection.RUNNING, /* diskReplaced= */ false);
         case Ping _ ->
             connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
         case Pong _ when leader != null -> leader.handlePong(connection);

@@ -81,7 +81,14 @@ final class RebootGuard {
     requestViews();
     if (loop.getNanoTime() - waitStartNanos >= waitNanos) {
       for (ServerInfo server : state.getView().getServers()) {
-        submitView(new ShowView(server.id(), ShardMap.EMPTY, List.of(), List.of(), List.of()));
+        submitView(
+            new ShowView(
+                server.id(),
+                ShardMap.EMPTY,
+                List.of(),
+                List.of(),
+                List.of(),
+                /* diskLost= */ false));
       }
     }
   }
@@ -102,15 +109,23 @@ final class RebootGuard {
   }
 
   /** Takes a part of a server's stored or current view, if it has all that the log may lack. */
-  void handleView(int serverId, ClusterDelta view) {
+  void handleView(int serverId, ClusterDelta view, long diskIncarnation, boolean diskReplaced) {
     if (Math.min(view.afterIndex(), view.index()) <= state.getAwaitedViewIndex(serverId)) {
+      ServerInfo known = state.getView().findServer(serverId);
+      // An intact disk without a stored view reports incarnation 0.
+      boolean outdated =
+          known != null
+              && known.ready()
+              && diskIncarnation > 0
+              && diskIncarnation < known.incarnation();
       submitView(
           new ShowView(
               serverId,
               view.applyTo(state.getView().getShardMap()),
               view.servers(),
               view.shards(),
-              proposalsByServerId.getOrDefault(serverId, List.of())));
+              proposalsByServerId.getOrDefault(serverId, List.of()),
+              diskReplaced || outdated));
     }
   }
 

@@ -56,6 +56,7 @@ public final class DiskStorage implements Storage {
   private final ServerState state;
   private final DiskState recoveredState;
   private final long firstCompleteIncarnation;
+  private final WalMarker marker;
   private final Store store;
   private final StorageMemory memory;
   private final WriteAheadLog wal;
@@ -111,6 +112,7 @@ public final class DiskStorage implements Storage {
     state.logMemory.markRecovered();
     memory = memtables.memory;
     recoveredState = image.disk();
+    this.marker = marker;
     firstCompleteIncarnation = marker.getFirstCompleteIncarnation();
     DamageTracker damage = new DamageTracker(image.repairedChunks(), this::reportDamagedReplica);
     store = new Store(directory, workers, damage, recovery.checkpoint());
@@ -179,7 +181,13 @@ public final class DiskStorage implements Storage {
   }
 
   @Override
+  public boolean isOtherCopy() {
+    return marker.isOtherCopy();
+  }
+
+  @Override
   public void writeIncarnation(long incarnation) {
+    marker.markRegistered();
     groupCommit.beginEntry(WalEntryType.INCARNATION).writeVarLong(incarnation);
     state.beginIncarnation(incarnation);
     incarnationWritten = true;

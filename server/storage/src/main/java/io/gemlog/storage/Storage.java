@@ -66,6 +66,12 @@ public interface Storage {
    */
   long getFirstCompleteIncarnation();
 
+  /**
+   * Returns whether the boot marker shows that a copy has replaced this disk since the last
+   * incarnation began.
+   */
+  boolean isOtherCopy();
+
   /** Writes the incarnation, which also clears the clean-shutdown and damaged marks. */
   void writeIncarnation(long incarnation);
 

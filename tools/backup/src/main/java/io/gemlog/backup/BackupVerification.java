@@ -6,6 +6,7 @@ import io.gemlog.client.NamePage;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.protocol.snapshot.SnapshotInfo;
@@ -124,7 +125,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     LogState expected = log.state();
     window.addRequest(
         progress
-            .acceptSealed(name, client.readWithProperties(name, 0, 0, 1))
+            .acceptSealed(name, client.peekEntries(name, 0, 0, 1, /* includeProperties= */ true))
             .thenAccept(actual -> compareStates(name, log, actual.state(), exact)),
         expected.properties().estimateBytes());
     reader.readEntries(
@@ -163,6 +164,10 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
       return;
     }
     if (LifecycleProperties.hasRetention(expected) && !LogCopier.isBehind(actual, expected)) {
+      if (actual.firstEntryNumber() > expected.firstEntryNumber()) {
+        actual = actual.withProperties(LogStart.omitKey(actual.properties()));
+        expected = expected.withProperties(LogStart.omitKey(expected.properties()));
+      }
       expected = expected.withEntryRange(actual.firstEntryNumber(), expected.lastEntryNumber());
     }
     if (exact ? !actual.equals(expected) : LogCopier.isBehind(actual, expected)) {

@@ -13,7 +13,7 @@ import java.util.List;
  * @param floorExact false if a recovery of the controllers may have lost a higher floor
  * @param floorOutdated true if a reboot of the controllers may have, so that a recovery must hear
  *     the sole member
- * @param mayBeSuperseded true if a forced recovery has declared a server of the shard lost, which
+ * @param mayBeSuperseded true if the controllers may lack decisions, and lost disks of the shard
  *     may have committed records in a configuration that no other node knows
  * @param boundaries while salvaging, those since the shard last had only members as holders
  */

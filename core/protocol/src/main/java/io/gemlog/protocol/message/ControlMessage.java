@@ -69,16 +69,20 @@ public sealed interface ControlMessage extends Message {
    * behind.
    *
    * @param diskIncarnation the last incarnation written to that disk, or 0
+   * @param diskReplaced whether the disk is new, damaged or a restored copy, and so may lack what
+   *     the server had stored
    */
-  record StoredView(ClusterDelta delta, long diskIncarnation) implements ControlMessage {
+  record StoredView(ClusterDelta delta, long diskIncarnation, boolean diskReplaced)
+      implements ControlMessage {
     @Override
     public void writeTo(ByteWriter writer) {
       delta.writeTo(writer);
-      writer.writeVarLong(diskIncarnation);
+      writer.writeVarLong(diskIncarnation).writeBoolean(diskReplaced);
     }
 
     static StoredView readFrom(ByteReader reader) {
-      return new StoredView(ClusterDelta.readFrom(reader), reader.readVarLong());
+      return new StoredView(
+          ClusterDelta.readFrom(reader), reader.readVarLong(), reader.readBoolean());
     }
   }
 

@@ -41,20 +41,30 @@ public final class AdoptionRules {
             !adopted.mayBeSuperseded()
                 && adopted.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);
       } else {
-        // A confirmation may date from before a lost recovery.
-        Fence.State fenceState =
-            fence == null || fence.state() == Fence.State.CONFIRMED
-                ? Fence.State.RECOVERING
-                : fence.state();
-        boolean mayBeSuperseded =
-            adopted.mayBeSuperseded()
-                || adopted.getServerIds().stream().anyMatch(newlyLostIds::contains);
-        state.publishChange(
-            adopted.withFenceAfter(
-                ShardConfiguration.LOST_VERSION_LIMIT,
-                details.createFence(fenceState, mayBeSuperseded)),
+        fenceShard(
+            state,
+            adopted,
+            adopted.getServerIds().stream().anyMatch(newlyLostIds::contains),
             "fenced by a forced recovery");
       }
     }
+  }
+
+  /** Fences a shard above the versions and epochs of the configurations that may be lost. */
+  static void fenceShard(
+      ClusterState state, ShardConfiguration current, boolean mayBeSuperseded, String reason) {
+    Fence fence = current.fence();
+    // A confirmation may date from before a lost recovery.
+    Fence.State fenceState =
+        fence == null || fence.state() == Fence.State.CONFIRMED
+            ? Fence.State.RECOVERING
+            : fence.state();
+    state.publishChange(
+        current.withFenceAfter(
+            ShardConfiguration.LOST_VERSION_LIMIT,
+            state
+                .getShardDetails(current.shard())
+                .createFence(fenceState, mayBeSuperseded || current.mayBeSuperseded())),
+        reason);
   }
 }

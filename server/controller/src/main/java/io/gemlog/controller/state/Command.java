@@ -42,13 +42,18 @@ public sealed interface Command {
   record RecordBoots(SortedMap<Integer, Long> bootIds, boolean mayHaveLostDecisions)
       implements Command {}
 
-  /** Ends the wait for a server's view, which has these changes after the awaited index. */
+  /**
+   * Ends the wait for a server's view, which has these changes after the awaited index.
+   *
+   * @param diskLost whether the view is not from the disk that the server had
+   */
   record ShowView(
       int serverId,
       ShardMap shardMap,
       List<ServerInfo> servers,
       List<ShardConfiguration> shards,
-      List<Proposal> undecidedProposals)
+      List<Proposal> undecidedProposals,
+      boolean diskLost)
       implements Command {}
 
   /** Ends a finished prefix deletion, or a measurement that nobody asks for. */

@@ -89,8 +89,8 @@ public final class OperatorRules {
       if (disk != null) {
         details.addAbsentDisk(disk);
       }
-      details.awaitedViewIndex = 0;
       state.publishServer(server.toLost());
+      RebootRules.abandonView(state, server.id());
     }
   }
 

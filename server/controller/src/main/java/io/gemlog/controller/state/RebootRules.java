@@ -1,6 +1,7 @@
 package io.gemlog.controller.state;
 
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -8,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * The rules after a reboot of several controllers, whose log may then lack decisions. Every
  * server's view is <i>awaited</i>, and a shard is <i>frozen</i> while that of a server is which
  * could have made its next decision. A frozen shard keeps its version, so a higher one in any view
- * is a lost decision, and is adopted. testing/model/reboots.pml checks these rules.
+ * is a lost decision, and is adopted. If too many of those views are lost with their disks, the
+ * shard waits for an operator. testing/model/reboots.pml checks these rules.
  */
 public final class RebootRules {
   private static final Logger LOG = LoggerFactory.getLogger(RebootRules.class);
@@ -58,6 +61,9 @@ public final class RebootRules {
       return;
     }
     ClusterView view = state.getView();
+    Set<Integer> decidingServerIds = new TreeSet<>();
+    listFrozenShards(state)
+        .forEach(shard -> decidingServerIds.addAll(getDecidingServerIds(state, shard)));
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       ShardDetails details = state.getShardDetails(shard);
       // The wait after an earlier reboot continues.
@@ -71,6 +77,7 @@ public final class RebootRules {
     }
     for (ServerInfo server : view.getServers()) {
       ServerDetails details = state.getServerDetails(server.id());
+      details.viewLost &= decidingServerIds.contains(server.id());
       if (details.awaitedViewIndex == 0 && server.hasDiskOf(server.toMember())) {
         details.awaitedViewIndex = view.getIndex();
       }
@@ -102,6 +109,7 @@ public final class RebootRules {
       return;
     }
     SplitRules.repeatLostSplits(state, view.shardMap());
+    List<Integer> uncertainShards = listUncertainShards(state, view.diskLost());
     for (ShardConfiguration shown : view.shards()) {
       ShardConfiguration current = state.findShard(shown.shard());
       if (current != null
@@ -121,7 +129,77 @@ public final class RebootRules {
         addPossibleSuccessors(state, current, proposal.getPossibleSuccessorIds(current));
       }
     }
-    state.getServerDetails(view.serverId()).awaitedViewIndex = 0;
+    endWait(state, view.serverId(), view.diskLost(), uncertainShards);
+  }
+
+  /** Ends any wait for the view of a server whose disk an operator has declared lost. */
+  static void abandonView(ClusterState state, int serverId) {
+    if (state.getAwaitedViewIndex(serverId) > 0) {
+      endWait(state, serverId, /* viewLost= */ true, listFrozenShards(state));
+    }
+  }
+
+  /** Returns the frozen shards, unless no view is lost. */
+  private static List<Integer> listUncertainShards(ClusterState state, boolean viewLost) {
+    return viewLost
+            || state.getView().getServers().stream()
+                .anyMatch(server -> hasLostView(state, server.id()))
+        ? listFrozenShards(state)
+        : List.of();
+  }
+
+  private static boolean hasLostView(ClusterState state, int serverId) {
+    return state.getView().findServer(serverId) != null
+        && state.getServerDetails(serverId).viewLost;
+  }
+
+  private static List<Integer> listFrozenShards(ClusterState state) {
+    ClusterView view = state.getView();
+    return IntStream.range(0, view.getShardCount())
+        .filter(shard -> isFrozen(state, view.getShard(shard)))
+        .boxed()
+        .toList();
+  }
+
+  private static Set<Integer> getDecidingServerIds(ClusterState state, int shard) {
+    return getDecidingServerIds(
+        state.getView().getShard(shard), getPossibleSuccessorIds(state, shard));
+  }
+
+  private static void endWait(
+      ClusterState state, int serverId, boolean viewLost, List<Integer> uncertainShards) {
+    state.getServerDetails(serverId).awaitedViewIndex = 0;
+    state.getServerDetails(serverId).viewLost = viewLost;
+    for (int shard : uncertainShards) {
+      ShardConfiguration current = state.getView().getShard(shard);
+      if (!isFrozen(state, current) && mayBeSuperseded(state, shard)) {
+        ShardDetails details = state.getShardDetails(shard);
+        details.floorExact = false;
+        AdoptionRules.fenceShard(
+            state,
+            current,
+            /* mayBeSuperseded= */ true,
+            "fenced: the disks that knew its latest configuration may be lost");
+      }
+    }
+  }
+
+  /**
+   * Every copy of a commit has stored its configuration. One lost view among three or more could
+   * thus hide only what its server committed as the only member, and a power cut that costs one
+   * disk needs no operator. Nor does a former holder that an operator has already given up.
+   */
+  private static boolean mayBeSuperseded(ClusterState state, int shard) {
+    Set<Integer> serverIds = getDecidingServerIds(state, shard);
+    long lostCount =
+        serverIds.stream()
+            .filter(id -> hasLostView(state, id))
+            .filter(
+                id -> state.getView().getShard(shard).hasCopyOn(id) || !isDeclaredLost(state, id))
+            .map(Partitions::getServerId)
+            .distinct()
+            .count();
+    return lostCount >= 2 || (lostCount == 1 && serverIds.size() <= 2);
   }
 
   private static void addIfUnknown(ClusterState state, ServerInfo server, long awaitedViewIndex) {
@@ -143,5 +221,10 @@ public final class RebootRules {
     state.getShardDetails(shown.shard()).possibleSuccessorIds = List.of();
     awaitSuccessorsOf(state, shown);
     state.publishChange(shown, reason);
+  }
+
+  private static boolean isDeclaredLost(ClusterState state, int serverId) {
+    ServerInfo server = state.getView().getServer(serverId);
+    return !server.hasDiskOf(server.toMember());
   }
 }

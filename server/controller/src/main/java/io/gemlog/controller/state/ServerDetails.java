@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What the configuration log keeps about a server without publishing it. */
 public final class ServerDetails {
+  /** Whether a client that cannot follow a split has recently used the server. */
+  public enum OldClientUse {
+    NONE,
+    /** An earlier release has run, and stored nothing about it. */
+    POSSIBLE,
+    REPORTED
+  }
+
   private static final int MAX_ABSENT_DISKS = 8;
 
   /** The id of the registered disk, or null if a forced recovery has lost it. */
@@ -30,11 +38,20 @@ public final class ServerDetails {
   /** The index after which the server must show its view, or 0: see {@link RebootRules}. */
   long awaitedViewIndex;
 
+  /** Whether the latest such wait ended without the disk that had the view. */
+  boolean viewLost;
+
+  OldClientUse oldClientUse = OldClientUse.NONE;
+
   boolean quarantined;
   DrainState drainState = DrainState.ACTIVE;
 
   public boolean isQuarantined() {
     return quarantined;
+  }
+
+  public OldClientUse getOldClientUse() {
+    return oldClientUse;
   }
 
   public DrainState getDrainState() {
@@ -91,6 +108,9 @@ public final class ServerDetails {
     if (writer.getVersion() >= 3) {
       writer.writeVarLong(awaitedViewIndex);
     }
+    if (writer.getVersion() >= 4) {
+      writer.writeBoolean(viewLost).writeEnum(oldClientUse);
+    }
   }
 
   static ServerDetails readFrom(ByteReader reader) {
@@ -105,6 +125,9 @@ public final class ServerDetails {
       details.absentDisks.addAll(reader.readList(AbsentDisk::readFrom));
     }
     details.awaitedViewIndex = reader.getVersion() >= 3 ? reader.readVarLong() : 0;
+    details.viewLost = reader.getVersion() >= 4 && reader.readBoolean();
+    details.oldClientUse =
+        reader.getVersion() >= 4 ? reader.readEnum(OldClientUse.values()) : OldClientUse.POSSIBLE;
     return details;
   }
 }

@@ -76,6 +76,7 @@ public final class ControllerLink {
   private final Arbiter arbiter;
   private final ClusterFile clusterFile;
   private final RecoveryArchiveClient recoveryArchive;
+  private final ViewAdmission viewAdmission;
   private final List<Address> configuredAddresses;
   private final Map<Address, Channel> channels = new LinkedHashMap<>();
   private final List<Runnable> leaderListeners = new ArrayList<>();
@@ -126,6 +127,7 @@ public final class ControllerLink {
     this.arbiter = new Arbiter(node);
     this.clusterFile = new ClusterFile(node);
     this.recoveryArchive = new RecoveryArchiveClient(node.loop(), views.getView(), this::send);
+    this.viewAdmission = new ViewAdmission(views.getView(), handshake.serverId(), recoveryArchive);
     leaderListeners.add(recoveryArchive::sendRequest);
     this.configuredAddresses = node.settings().get(NodeSettings.CONTROLLERS);
     this.lastContactNanos = node.loop().getNanoTime();
@@ -451,7 +453,13 @@ public final class ControllerLink {
           }
         }
         case FloorsRaised raised -> floorHandler.accept(raised);
-        case RecoveriesResult result -> recoveryArchive.onResult(result);
+        case RecoveriesResult result -> {
+          recoveryArchive.onResult(result);
+          ClusterDelta checked = viewAdmission.pollCheckedDelta();
+          if (checked != null) {
+            applyDelta(checked);
+          }
+        }
         case RequestVote request -> arbiter.handleVoteRequest(request, connection::send);
         case RecordLogEnd request -> arbiter.recordLogEnd(request.logEnd(), connection::send);
         case Goodbye goodbye -> onRefusal(goodbye.reason());
@@ -462,7 +470,14 @@ public final class ControllerLink {
     }
 
     private void onViewUpdate(ClusterDelta delta) {
-      RollbackCheck.checkHistory(views.getView(), delta);
+      if (viewAdmission.supersedesHeldDelta(delta)) {
+        connection.send(new FetchView(0, equals(leader)));
+      } else if (viewAdmission.tryAdmitDelta(delta)) {
+        applyDelta(delta);
+      }
+    }
+
+    private void applyDelta(ClusterDelta delta) {
       pushedIndex = delta.index();
       if (delta.afterIndex() == 0) {
         needsWholeView &= !equals(leader);

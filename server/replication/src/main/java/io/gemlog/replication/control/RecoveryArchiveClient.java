@@ -51,9 +51,11 @@ public final class RecoveryArchiveClient {
    */
   public @Nullable RecoveryHistory findHistory(int shard) {
     RecoveryHistory latest = view.getShard(shard).recoveries();
-    if (!latest.isAbridged(view.getShardCount())) {
-      return latest;
-    }
+    return latest.isAbridged(view.getShardCount()) ? findWholeHistory(shard, latest) : latest;
+  }
+
+  /** Like {@link #findHistory}, for a configuration with the abridged history {@code latest}. */
+  @Nullable RecoveryHistory findWholeHistory(int shard, RecoveryHistory latest) {
     RecoveriesResult cached = resultsByShard.get(shard);
     if (cached != null && cached.latest().equals(latest)) {
       return cached.whole();

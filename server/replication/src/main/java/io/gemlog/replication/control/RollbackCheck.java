@@ -2,9 +2,11 @@ package io.gemlog.replication.control;
 
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.runtime.NodeFailureException;
+import java.util.List;
 
 /**
  * Compares views, to keep a server that missed a rollback apart from the cluster that continued.
@@ -33,7 +35,8 @@ final class RollbackCheck {
       }
       ShardConfiguration seen = seenView.getShard(current.shard());
       if (lineage.divergesFrom(
-          seen.recoveries().lineage(), coversDelta ? Long.MAX_VALUE : seen.epoch())) {
+              seen.recoveries().lineage(), coversDelta ? Long.MAX_VALUE : seen.epoch())
+          || (delta.index() > seenView.getIndex() && omitsListedBranches(lineage, seen))) {
         throw new NodeFailureException(
             "the cluster was rolled back without this disk, and has recovered shard=%d within the history that the disk has seen, up to epoch=%d and viewIndex=%d: the server can join only with an empty data directory. Keep this one, which may hold entries that the cluster lacks"
                 .formatted(current.shard(), seen.epoch(), seenView.getIndex()));
@@ -41,7 +44,57 @@ final class RollbackCheck {
     }
   }
 
-  /** Returns whether {@code delta} has a higher index than {@code view}, but other recoveries. */
+  /**
+   * Returns whether {@code lineage} has passed the epoch of {@code seen} in a branch before all
+   * that it lists.
+   */
+  private static boolean omitsListedBranches(ShardLineage lineage, ShardConfiguration seen) {
+    return !lineage.hasForgottenEpoch(seen.epoch())
+        && seen.recoveries().lineage().hasForgottenEpoch(lineage.findBranchStart(seen.epoch()));
+  }
+
+  /**
+   * Returns the shards of {@code delta} that no longer list the branch that {@code view} has
+   * reached.
+   */
+  static List<ShardConfiguration> listUncomparableShards(ClusterView view, ClusterDelta delta) {
+    if (delta.index() <= view.getIndex() || !isSameCluster(view, delta)) {
+      return List.of();
+    }
+    int commonCount = countCommonShards(view, delta);
+    return delta.shards().stream()
+        .filter(
+            next ->
+                next.shard() < commonCount
+                    && next.recoveries().isAbridged(delta.shardCount())
+                    && next.recoveries()
+                        .lineage()
+                        .hasForgottenEpoch(view.getShard(next.shard()).epoch()))
+        .toList();
+  }
+
+  /**
+   * Checks {@code current}, a shard of {@code delta}, with the {@code whole} history from the
+   * archive.
+   */
+  static void checkWholeHistory(
+      ClusterView seenView, ClusterDelta delta, ShardConfiguration current, RecoveryHistory whole) {
+    checkHistory(
+        seenView,
+        new ClusterDelta(
+            0,
+            delta.index(),
+            delta.metadata(),
+            delta.shardCount(),
+            delta.controllers(),
+            List.of(),
+            List.of(current.withWholeHistory(whole))));
+  }
+
+  /**
+   * Returns whether {@code delta} has a higher index than {@code view}, but other recoveries or too
+   * many to compare.
+   */
   static boolean hasDivergentHistory(ClusterView view, ClusterDelta delta) {
     if (delta.index() <= view.getIndex() || !isSameCluster(view, delta)) {
       return false;
@@ -59,7 +112,7 @@ final class RollbackCheck {
         return true;
       }
     }
-    return false;
+    return !listUncomparableShards(view, delta).isEmpty();
   }
 
   /**

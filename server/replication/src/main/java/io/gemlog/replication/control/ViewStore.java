@@ -75,9 +75,13 @@ public final class ViewStore {
 
     boolean readable = shown.intact();
 
+    boolean diskReplaced =
+        diskIncarnation == 0 || storage.getRecoveredState().damaged() || storage.isOtherCopy();
     // Without its view, the server must not count as asked by a forced recovery.
     views.setStoredView(
-        index -> new StoredView(stored.getDeltaAfter(index), readable ? diskIncarnation : 0));
+        index ->
+            new StoredView(
+                stored.getDeltaAfter(index), readable ? diskIncarnation : 0, diskReplaced));
     controllers.setFetchHandler(
         (connection, request) -> {
           showProposals(connection::send);
@@ -90,7 +94,7 @@ public final class ViewStore {
     if (latest.getMetadata().hasBootstrapId()) {
       unconfirmedView = latest;
       StoredView announcement =
-          new StoredView(latest.getDeltaAfter(latest.getIndex()), diskIncarnation);
+          new StoredView(latest.getDeltaAfter(latest.getIndex()), diskIncarnation, diskReplaced);
       controllers.addLeaderListener(
           () -> {
             if (unconfirmedView != null) {

@@ -186,7 +186,7 @@ public final class Recovering implements ReplicaRole {
       }
     } else if (configuration.mayBeSuperseded() && !confirmed) {
       reportToOperator(
-          proof, Proposal.Kind.UNCONFIRMED, "the forced recovery may lack a later configuration");
+          proof, Proposal.Kind.UNCONFIRMED, "the controllers may lack a later configuration");
     } else if (proven) {
       boolean leavesNothingOut =
           (isLatestConfiguration && proof.isCertain())

@@ -124,8 +124,7 @@ public record Recovery(
       state.markDamaged();
     }
 
-    // The nonce is never 0, which a segment's initial contents would match.
-    long nonce = random.nextLong() | 1;
+    long nonce = WalMarker.createNonce(identity.diskId(), random);
     Checkpoint checkpoint = flusher.flushMemtable(replay.position(), nonce);
     marker.prepareLog(previousNonce, nonce);
     checkpoint.save(directory);

@@ -235,6 +235,44 @@ final class PartialRollbackScenarioTest extends DiskExchangeScenario {
   }
 
   @Test
+  void disconnectedServerStaysOutAfterMoreRecoveriesThanTheViewLists() {
+    rollBackWithoutPrimary(
+        List.of(),
+        () -> {
+          handOffTwice();
+          disconnectPrimary();
+        });
+    passSequenceOfPrimary();
+    recoverWithoutPrimaryBeyondTheView();
+
+    assertReconnectedPrimaryHalts();
+    assertPrimaryStaysOut();
+  }
+
+  @Test
+  void disconnectedServerRejoinsAfterMoreRecoveriesThanTheViewLists() {
+    var process = primary.getMachine().getProcess();
+    disconnectPrimary();
+    client = createCaller(List.of(backup1.getAddress(), backup2.getAddress())).client();
+    append("b");
+    recoverWithoutPrimaryBeyondTheView();
+
+    recoverCluster();
+
+    assertThat(primary.getMachine().getProcess()).isSameAs(process);
+    assertThat(getMembers()).contains(primary);
+    assertEntries("a", "b");
+  }
+
+  private void recoverWithoutPrimaryBeyondTheView() {
+    for (int count = 0; count < RecoveryHistory.getMaxLength(1) + 2; count++) {
+      crash(backup1, backup2);
+      restart(backup1, backup2);
+      awaitResult(client.append("other", encode("x")));
+    }
+  }
+
+  @Test
   void disconnectedServerWithReusedEpochsStaysOutAfterARestartToo() {
     rollBackWithoutPrimary(
         List.of(),
