@@ -203,6 +203,24 @@ test.each([true, false])(
   },
 );
 
+test.each(["0", "1"])(
+  "a late request with sequence %s does not recreate a deleted awareness log",
+  async (sequence) => {
+    const log = `awareness-${sequence}`;
+    await client.append(log, "a");
+    const { client: writer, proxy } = await openProxiedClient(url);
+    proxy.injectFault(
+      "hold-request",
+      (head) => head["producer-seq"] === sequence,
+    );
+    await writer.append({ log, awareness: "default" }, "state");
+    expect(await client.list(log)).toHaveLength(2);
+    await client.delete(log);
+    await proxy.releaseRequests();
+    expect(await client.list(log)).toEqual([]);
+  },
+);
+
 test("an abandoned delete does not follow a later append", async () => {
   const { client: writer, proxy } = await openProxiedClient(url);
   await writer.append("abandoned", "a");

@@ -60,6 +60,10 @@ public final class WriteIds {
    */
   static void runUnlessCompleted(
       GemlogClient client, Exchange exchange, String log, Runnable write) {
+    if (exchange.isOnWebSocket() && exchange.findHeader(StreamHeaders.FORKED_FROM) != null) {
+      // A retry would supersede the running copy.
+      new ProgressReporter(client, exchange, log).scheduleReport();
+    }
     WriteId id = findWriteId(exchange, log);
     if (id == null || id.attemptNumber() == id.callNumber()) {
       write.run();
