@@ -18,6 +18,7 @@ paths:
       summary: Create a log, or confirm that it has this media type, expiry and closure
       parameters:
         - $ref: "#/components/parameters/writerEpoch"
+        - $ref: "#/components/parameters/writeId"
         - $ref: "#/components/parameters/streamClosed"
         - name: If-None-Match
           in: header
@@ -59,6 +60,7 @@ paths:
         The three producer headers must be given together. With them, a denial gets 401 instead of 403.
       parameters:
         - $ref: "#/components/parameters/writerEpoch"
+        - $ref: "#/components/parameters/writeId"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/createdAfter"
         - $ref: "#/components/parameters/streamClosed"
@@ -218,6 +220,7 @@ paths:
       summary: Delete a log, whose entry numbers are never reused
       parameters:
         - $ref: "#/components/parameters/writerEpoch"
+        - $ref: "#/components/parameters/writeId"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/createdAfter"
       responses:
@@ -229,6 +232,7 @@ paths:
       summary: Remove the entries below a number
       parameters:
         - $ref: "#/components/parameters/writerEpoch"
+        - $ref: "#/components/parameters/writeId"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/createdAfter"
@@ -246,6 +250,7 @@ paths:
       summary: Issue a writer epoch, without which every later write to the name gets 412
       parameters:
         - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/writeId"
         - name: claim
           in: query
           description: The epoch to issue, which makes a repetition harmless. Start with 0. Unless it raises the epoch, the request gets 412 version-changed, with the next claim in Gemlog-Next-Writer-Epoch.
@@ -279,6 +284,7 @@ paths:
       summary: Change the given limits of an existing log
       parameters:
         - $ref: "#/components/parameters/writerEpoch"
+        - $ref: "#/components/parameters/writeId"
         - $ref: "#/components/parameters/revision"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/ifMatch"
@@ -307,6 +313,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/revision"
         - $ref: "#/components/parameters/writerEpoch"
+        - $ref: "#/components/parameters/writeId"
         - name: confirm
           in: query
           description: Lets retention trim through this unnamed snapshot. It needs manage.
@@ -346,6 +353,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/revision"
         - $ref: "#/components/parameters/writerEpoch"
+        - $ref: "#/components/parameters/writeId"
       responses:
         "204": { description: The snapshot is removed. }
         default: { $ref: "#/components/responses/Error" }
@@ -466,6 +474,7 @@ paths:
       summary: Replace all limits of a prefix
       parameters:
         - $ref: "#/components/parameters/quotaVersion"
+        - $ref: "#/components/parameters/writeId"
         - { name: maxLogs, in: query, schema: { type: integer, minimum: 0 } }
         - { name: maxBytes, in: query, schema: { type: integer, minimum: 0 } }
         - name: bytesPerSecond
@@ -479,6 +488,7 @@ paths:
       summary: Remove all limits of a prefix
       parameters:
         - $ref: "#/components/parameters/quotaVersion"
+        - $ref: "#/components/parameters/writeId"
       responses:
         "200": { $ref: "#/components/responses/RuleChange" }
         default: { $ref: "#/components/responses/Error" }
@@ -535,6 +545,7 @@ paths:
       operationId: deletePrefix
       summary: Delete every log under the prefix, or wait for the running deletion
       parameters:
+        - $ref: "#/components/parameters/writeId"
         - name: version
           in: query
           description: That of a GET. If a deletion may have ended since, the request gets 412 with the code version-changed.
@@ -608,6 +619,11 @@ components:
       name: version
       in: query
       description: That of a GET. If a rule of the prefix may have changed since, the request gets 412 version-changed.
+      schema: { type: string }
+    writeId:
+      name: Gemlog-Write-Id
+      in: header
+      description: Makes the request take effect at most once, through any servers. If an earlier attempt has completed a write to a log, the response is 204 with Gemlog-Write-Result. See http.md#write-ids.
       schema: { type: string }
     writerEpoch:
       name: Gemlog-Writer-Epoch
@@ -714,7 +730,7 @@ components:
         | 404 | not-found, unknown-path |
         | 405 | method-not-allowed |
         | 408 | slow-sender |
-        | 409 | closed, configuration-mismatch, content-type-mismatch, deleted (the source of a fork), name-reserved, name-used, sequence-gap, sequence-regression, snapshot-exists, snapshot-superseded |
+        | 409 | closed, configuration-mismatch, content-type-mismatch, deleted (the source of a fork), name-reserved, name-used, sequence-gap, sequence-regression, snapshot-exists, snapshot-superseded, stale-write-id |
         | 410 | trimmed, deleted, history-changed, other-cluster |
         | 412 | precondition-failed, fenced, version-changed |
         | 413, 414, 431 | too-large |

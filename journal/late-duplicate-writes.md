@@ -46,3 +46,7 @@ The revision has a route of its own, since a writer may lack `read`. Guessing 0,
 - A write whose response was lost can take effect twice before its call resolves.
 
 `client-late-duplicates.test.ts` holds each first attempt in a proxy, and delivers it on a live connection after the write has been undone.
+
+## Since then
+
+[Write ids](write-ids.md) have replaced these conditions in the client, and closed the last four gaps. The headers remain part of the HTTP API.

@@ -403,6 +403,22 @@ describe("a read of 25,000 messages", () => {
     expect(spy.mock.calls.length).toBeGreaterThan(2);
   });
 
+  test("is complete through jsonStream at a length at which json fails", async () => {
+    const [{ httpUrl }] = await cluster.getServers();
+    const manyValues = Array.from({ length: 300_000 }, (_, index) => index);
+    const longStream = await DurableStream.create({
+      url: `${httpUrl}/v1/stream/${randomUUID()}`,
+      contentType: "application/json",
+      body: JSON.stringify(manyValues),
+    });
+    const received: unknown[] = [];
+    const response = await longStream.stream({ live: false });
+    for await (const value of response.jsonStream()) {
+      received.push(value);
+    }
+    expect(received).toEqual(manyValues);
+  });
+
   test("ends at the end of a range", async () => {
     const response = await openStream({
       url: stream.url,

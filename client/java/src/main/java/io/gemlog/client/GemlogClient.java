@@ -34,7 +34,8 @@ import java.util.concurrent.Flow;
  *
  * <p><b>Order.</b> Writes to one log take effect in the order of the calls, so the caller need not
  * wait for one before it starts the next. Their futures may complete in another order. A write that
- * fails does not stop later unconditional ones.
+ * fails does not stop later unconditional ones. Those that follow a fork to the log, a fence or a
+ * snapshot wait for its end, within their own timeouts.
  *
  * <p><b>Threads.</b> Futures complete, and subscribers are called, on the client's event loop. A
  * callback must not block: use the {@code Async} methods of {@link CompletableFuture} for slow

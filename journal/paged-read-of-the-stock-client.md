@@ -1,0 +1,8 @@
+# The manual's remedy for long logs returned one page
+
+- **Found by:** a review of the journal (a model).
+- **Symptom:** With `live: false` and `paged=true`, the stock client returns the first page as the whole log.
+- **Cause:** It makes one request in that mode, whatever the response says. The manual recommended `paged` for logs at which its `json()` overflows the stack.
+- **Fix:** The manual now recommends `jsonStream()`, which reads 300,000 messages from one response , so no user of that client needs `paged`. The combination itself still returns one page, as it asks.
+- **Rejected:** No server can fix the combination: its request equals the first one of a client that continues, as a test shows. Ignoring or refusing `paged` would break those.
+- **Test:** "is complete through jsonStream at a length at which json fails" in `stock-clients.test.ts`.
