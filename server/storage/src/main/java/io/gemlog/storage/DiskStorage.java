@@ -154,7 +154,7 @@ public final class DiskStorage implements Storage {
     context
         .loop()
         .scheduleRepeatedly(PropertyCache.GENERATION_NANOS, propertyCache::dropOlderGeneration);
-    reclaimer = new Reclaimer(memtables, store, space, groupCommit, compactor);
+    reclaimer = new Reclaimer(memtables, store, space, state.logMemory, groupCommit, compactor);
     reclaimer.scheduleIntervals(context.loop(), settings.get(StorageSettings.RECLAIM_INTERVAL));
     eraser = new Eraser(context.loop(), store, segments, groupCommit, compactor);
     eraser.schedulePasses(settings.get(StorageSettings.ERASURE_TIME));

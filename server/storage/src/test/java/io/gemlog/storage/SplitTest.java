@@ -10,6 +10,7 @@ import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.storage.ShardStorage.DamagedRange;
 import io.gemlog.storage.io.DataDirectory;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -128,6 +129,22 @@ final class SplitTest {
                 .openShard(dropped)
                 .getLogSequence(selectNames(HALVES, dropped).getFirst()))
         .isZero();
+  }
+
+  @Test
+  void aFullIndexIsFreedOfADroppedShardThatIsASmallPartOfItsRuns() {
+    fixture.settings = fixture.settings.with(StorageSettings.LOG_INDEX_SIZE, "12KiB");
+    fixture.restartAfterPowerLoss();
+    ShardMap eighths = QUARTERS.withSplits(List.of(0, 1, 2, 3));
+    applyMap(eighths);
+    long indexBytes = fixture.storage.getIndexMemory().getUsedBytes();
+    long droppedBytes = indexBytes / NAMES.size() * selectNames(eighths, 5).size();
+
+    fixture.storage.dropShard(5);
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.storage.getIndexMemory().getUsedBytes())
+        .isEqualTo(indexBytes - droppedBytes);
   }
 
   @Test

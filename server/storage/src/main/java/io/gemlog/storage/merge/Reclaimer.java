@@ -1,10 +1,14 @@
 package io.gemlog.storage.merge;
 
 import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.protocol.cluster.IndexSpace;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.GroupCommit;
 import io.gemlog.storage.checkpoint.Store;
 import io.gemlog.storage.memtable.Memtables;
+import io.gemlog.storage.state.LogMemory;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,6 +27,7 @@ public final class Reclaimer {
   private final Memtables memtables;
   private final Store store;
   private final SpaceMonitor space;
+  private final LogMemory logMemory;
   private final GroupCommit groupCommit;
   private final Compactor compactor;
   private boolean shardDropped;
@@ -30,15 +35,20 @@ public final class Reclaimer {
   private long searchedPosition = -1;
   private double searchedFraction;
 
+  /** The gaps of each replica id at the last search for the sake of the log index. */
+  private Map<Long, LiveRanges> searchedGaps = Map.of();
+
   public Reclaimer(
       Memtables memtables,
       Store store,
       SpaceMonitor space,
+      LogMemory logMemory,
       GroupCommit groupCommit,
       Compactor compactor) {
     this.memtables = memtables;
     this.store = store;
     this.space = space;
+    this.logMemory = logMemory;
     this.groupCommit = groupCommit;
     this.compactor = compactor;
   }
@@ -77,6 +87,21 @@ public final class Reclaimer {
     }
   }
 
+  /**
+   * Returns whether the log index is full, and a shard that shares runs was dropped since this last
+   * returned true. Its logs leave the index only when those runs are rewritten.
+   */
+  private boolean tryRecordNewGaps() {
+    if (logMemory.getIndexSpace() == IndexSpace.AMPLE) {
+      return false;
+    }
+    Map<Long, LiveRanges> gaps = new HashMap<>(store.getCheckpoint().image().getLiveRanges());
+    gaps.values().removeIf(ranges -> ranges.gaps().isEmpty());
+    boolean hasNewGap = !searchedGaps.entrySet().containsAll(gaps.entrySet());
+    searchedGaps = gaps;
+    return hasNewGap;
+  }
+
   private void reclaimSpace() {
     beginDueEviction();
     if ((shardDropped || memtables.getActive().hasReset()) && groupCommit.hasRoomForFlush()) {
@@ -84,9 +109,11 @@ public final class Reclaimer {
       groupCommit.requestCheckpoint();
     }
     long position = store.getCheckpoint().image().disk().logPosition();
-    double fraction = isSpaceLow() ? MIN_OBSOLETE_FRACTION_IF_LOW : MIN_OBSOLETE_FRACTION;
+    boolean freesIndex = !searching && tryRecordNewGaps();
+    double fraction =
+        isSpaceLow() || freesIndex ? MIN_OBSOLETE_FRACTION_IF_LOW : MIN_OBSOLETE_FRACTION;
     compactor.properties.reclaimSpace(fraction);
-    if (!searching && (position > searchedPosition || fraction < searchedFraction)) {
+    if (!searching && (freesIndex || position > searchedPosition || fraction < searchedFraction)) {
       searching = true;
       searchedPosition = position;
       searchedFraction = fraction;
