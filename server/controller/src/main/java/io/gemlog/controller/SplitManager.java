@@ -3,8 +3,10 @@ package io.gemlog.controller;
 import io.gemlog.controller.placement.Availability;
 import io.gemlog.controller.placement.SplitPlanner;
 import io.gemlog.controller.state.ClusterState;
+import io.gemlog.controller.state.Command.SetOldClientUse;
 import io.gemlog.controller.state.Command.Split;
 import io.gemlog.controller.state.Command.SplitShards;
+import io.gemlog.controller.state.ServerDetails.OldClientUse;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
@@ -14,8 +16,10 @@ import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.ControlMessage.Report;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.NodeContext;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -33,6 +37,12 @@ final class SplitManager {
   /** After a restart of all nodes, clients reconnect within this time. */
   private static final long RECONNECTION_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  /** A server reports an old client for this long, unless it restarts. */
+  private static final long IN_USE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** The use by old clients that {@code process} cannot know of has ended by {@code endNanos}. */
+  private record EarlierUse(Member process, long endNanos) {}
+
   private final EventLoop loop;
   private final Executor worker;
   private final ClusterState state;
@@ -44,6 +54,8 @@ final class SplitManager {
 
   /** The servers whose last report named an old client. */
   private final SortedSet<Integer> oldClientServerIds = new TreeSet<>();
+
+  private final Map<Integer, EarlierUse> earlierUsesByServerId = new HashMap<>();
 
   private SortedMap<Integer, String> dueShards = new TreeMap<>();
   private boolean planInFlight;
@@ -72,15 +84,51 @@ final class SplitManager {
   void recordReport(Report report) {
     int serverId = report.sender().serverId();
     planner.recordLoads(serverId, report.loads());
-    if (report.hasOldClients()) {
+    OldClientUse stored = state.getServerDetails(serverId).getOldClientUse();
+    OldClientUse use = findOldClientUse(report, stored);
+    if (use != stored) {
+      commands.submitCommand(new SetOldClientUse(serverId, use));
+    }
+    if (use == OldClientUse.REPORTED) {
       oldClientServerIds.add(serverId);
     } else {
       oldClientServerIds.remove(serverId);
     }
   }
 
+  private OldClientUse findOldClientUse(Report report, OldClientUse stored) {
+    Member sender = report.sender();
+    long nowNanos = loop.getNanoTime();
+    if (report.hasOldClients()) {
+      earlierUsesByServerId.put(sender.serverId(), new EarlierUse(sender, nowNanos));
+      return OldClientUse.REPORTED;
+    }
+    EarlierUse earlier = earlierUsesByServerId.get(sender.serverId());
+    if (earlier == null || !earlier.process().equals(sender)) {
+      earlier = new EarlierUse(sender, nowNanos + IN_USE_NANOS);
+      earlierUsesByServerId.put(sender.serverId(), earlier);
+    }
+    return nowNanos - earlier.endNanos() < 0 ? stored : OldClientUse.NONE;
+  }
+
+  /** Covers the time before a server's first report, and after an upgrade. */
+  private boolean hasStoredOldClientUse() {
+    return !state.getView().getShardMap().hasSplits()
+        && state.getView().getServers().stream()
+            .map(ServerInfo::id)
+            .anyMatch(
+                id ->
+                    state.getServerDetails(id).getOldClientUse() != OldClientUse.NONE
+                        && !liveness.isAbsentForRepairDelay(id));
+  }
+
   SplitStatus getStatus() {
-    return new SplitStatus(dueShards.size(), dueShards.isEmpty() ? null : describeOldClients());
+    String reason = dueShards.isEmpty() ? null : describeOldClients();
+    if (reason == null && !dueShards.isEmpty() && hasStoredOldClientUse()) {
+      reason =
+          "the first split waits for 10 minutes after an upgrade, in case Java clients of release 0.2.0 are in use";
+    }
+    return new SplitStatus(dueShards.size(), reason);
   }
 
   /** Returns the answer to a split that may not cut off old clients, or null if it can proceed. */
@@ -125,7 +173,7 @@ final class SplitManager {
     int serverCount = (int) healthyIds.stream().map(Partitions::getServerId).distinct().count();
     dueShards =
         planner.findDueShards(view.getShardMap(), serverCount, healthyIds, loop.getNanoTime());
-    if (!dueShards.isEmpty() && findOldClientRefusal() == null) {
+    if (!dueShards.isEmpty() && findOldClientRefusal() == null && !hasStoredOldClientUse()) {
       startPlanning(view.copy(), dueShards, healthyMembers);
     }
   }

@@ -10,6 +10,7 @@ import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.AdminMessage.ForceRecovery;
 import io.gemlog.simulation.Simulation;
+import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.fault.LossBudget;
 import java.util.HashMap;
@@ -21,7 +22,8 @@ import java.util.Set;
 /**
  * Checks that a shard asks for {@code admin reopen} only if one of its disks has survived a reboot,
  * and another one or its floor is lost; or if a forced recovery has declared one of its servers
- * lost. It runs whenever the view has advanced.
+ * lost; or if the controllers have rebooted, and two of its disks or one of two copies are lost. It
+ * runs whenever the view has advanced.
  */
 final class ConfirmationAudit {
   private final Simulation simulation;
@@ -66,8 +68,9 @@ final class ConfirmationAudit {
         SELF_RECOVERY.check(
             shard.mayBeSuperseded()
                 ? shard.getServerIds().stream()
-                    .map(Partitions::getServerId)
-                    .anyMatch(namedLostServerIds::contains)
+                        .map(Partitions::getServerId)
+                        .anyMatch(namedLostServerIds::contains)
+                    || mayHaveLostViews(shard)
                 : copies.stream().anyMatch(rebootedMembers::contains)
                     && (copies.stream().anyMatch(budget::isLost)
                         || !requireNonNull(shard.fence()).floorExact()),
@@ -75,6 +78,21 @@ final class ConfirmationAudit {
             shard);
       }
     }
+  }
+
+  private boolean mayHaveLostViews(ShardConfiguration shard) {
+    List<ClusterNode> controllers = cluster.getControllers();
+    long rebootedCount =
+        controllers.stream().filter(node -> node.getMachine().getLastPowerLossNanos() >= 0).count()
+            + (budget.hasControllerLostData() ? 1 : 0);
+    long lostCount =
+        shard.getServerIds().stream()
+            .filter(id -> budget.isLost(new Member(id, 1)))
+            .map(Partitions::getServerId)
+            .distinct()
+            .count();
+    return rebootedCount >= Math.min(2, controllers.size())
+        && lostCount >= (shard.getCopyCount() <= 2 ? 1 : 2);
   }
 
   /** Returns whether this fence has asked for a confirmation, which a salvage may replace. */

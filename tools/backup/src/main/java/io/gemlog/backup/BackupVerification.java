@@ -125,7 +125,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     LogState expected = log.state();
     window.addRequest(
         progress
-            .acceptSealed(name, client.peekEntries(name, 0, 0, 1, /* includeProperties= */ true))
+            .acceptSealed(name, client.peekEntries(name, 1, 0, 1, /* includeProperties= */ true))
             .thenAccept(actual -> compareStates(name, log, actual.state(), exact)),
         expected.properties().estimateBytes());
     reader.readEntries(

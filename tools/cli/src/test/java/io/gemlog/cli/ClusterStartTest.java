@@ -79,6 +79,32 @@ final class ClusterStartTest {
     }
   }
 
+  /**
+   * Like a process that is releasing a large heap, this one loses its command line before it exits.
+   */
+  @Test
+  void nodesScriptWaitsForAProcessThatHasLostItsCommandLine(@TempDir Path directory)
+      throws Exception {
+    Path program =
+        Files.writeString(
+            directory.resolve("program"),
+            "#!/bin/sh\ntrap 'exec sleep 2' TERM\necho $$ >'%s'\nwhile sleep 0.1; do :; done\n"
+                .formatted(directory.toRealPath().resolve("server-1/pid")));
+    Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+    runNodesScript("start", directory, "--program", program.toString()).assertSuccess();
+    ProcessHandle process =
+        ProcessHandle.of(
+                Long.parseLong(Files.readString(directory.resolve("server-1/pid")).strip()))
+            .orElseThrow();
+    try {
+      runNodesScript("stop", directory).assertSuccess();
+
+      assertThat(process.info().commandLine()).isEmpty();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
   private static CommandResult runNodesScript(String action, Path directory, String... options)
       throws IOException, InterruptedException {
     ProcessBuilder builder =

@@ -133,7 +133,7 @@ final class TlsContexts {
   static List<X509Certificate> readCertificates(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     try (InputStream input =
-        isDer(bytes) ? new ByteArrayInputStream(bytes) : decodePem(file, bytes)) {
+        isDer(bytes) ? new ByteArrayInputStream(bytes) : omitKeys(decodePem(file, bytes))) {
       List<X509Certificate> certificates =
           CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
               .map(X509Certificate.class::cast)
@@ -145,6 +145,15 @@ final class TlsContexts {
     } catch (CertificateException e) {
       throw new IOException("file=" + file + " holds no PEM certificate: " + e.getMessage(), e);
     }
+  }
+
+  /** The file of a certificate may also hold its key. */
+  private static InputStream omitKeys(InputStream pem) throws IOException {
+    String text = new String(pem.readAllBytes(), UTF_8);
+    return new ByteArrayInputStream(
+        text.replaceAll("(?s)-----BEGIN [A-Z ]*(KEY|PARAMETERS)-----.*?-----END [A-Z ]*-----", "")
+            .strip()
+            .getBytes(UTF_8));
   }
 
   /** Recognizes an ASN.1 sequence with a length of two bytes, which is not valid UTF-8. */

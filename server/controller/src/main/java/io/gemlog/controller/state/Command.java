@@ -32,6 +32,9 @@ public sealed interface Command {
   /** A decision of the split planner. */
   record SplitShards(List<Split> splits) implements Command {}
 
+  /** Keeps the use of a server by old clients across restarts. */
+  record SetOldClientUse(int serverId, ServerDetails.OldClientUse use) implements Command {}
+
   /** Publishes the addresses of the controllers. */
   record SetControllers(List<Address> addresses) implements Command {}
 

@@ -48,6 +48,8 @@ final class Rules {
       case Command.SetControllers controllers -> state.publishControllers(controllers.addresses());
       case Command.Migrate migration -> migrateState(state, migration.metadata());
       case Command.RecordBoots boots -> RebootRules.recordBoots(state, boots);
+      case Command.SetOldClientUse set ->
+          state.getServerDetails(set.serverId()).oldClientUse = set.use();
       case Command.ShowView view -> RebootRules.applyView(state, view);
       case Command.RemoveTenantRule removal -> new TenantCommands(state).removeRule(removal.rule());
       case Command.Barrier _ -> {}

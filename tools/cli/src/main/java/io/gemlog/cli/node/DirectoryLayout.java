@@ -26,7 +26,7 @@ record DirectoryLayout(String identityName, Pattern namePattern) {
           new DirectoryLayout(
               "server-identity",
               Pattern.compile(
-                  "(server-identity|arbiter|cluster|view|view-copy|checkpoint|salvages|stop-position)(\\.tmp)?|(wal|run|index|properties|partition)-\\d+|damaged-.*"));
+                  "(server-identity|arbiter|cluster|view|view-copy|checkpoint|salvages|stop-position|skip-unreadable-pages)(\\.tmp)?|(wal|expect-wal|run|index|properties|partition)-\\d+|damaged-.*"));
       case CONTROLLER -> new DirectoryLayout("raft.log", Pattern.compile("raft\\..*"));
     };
   }

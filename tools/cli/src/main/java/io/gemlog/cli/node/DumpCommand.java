@@ -61,7 +61,8 @@ final class DumpCommand extends NodeCommand {
   protected void run(StandardStreams streams) throws IOException {
     Settings settings = loadSettings();
     Path directory = settings.get(NodeProcess.DATA_DIRECTORY);
-    if (!DiskStorage.isFormatted(directory)) {
+    if (!DiskStorage.isFormatted(directory)
+        && PartitionLayout.countStoredPartitions(directory) == 1) {
       throw new IOException("data-directory=" + directory + " is not that of a server");
     }
     List<String> errors = new ArrayList<>();
@@ -73,6 +74,11 @@ final class DumpCommand extends NodeCommand {
         if (DiskStorage.isFormatted(partitionDirectory)) {
           printPartition(
               partitionDirectory, PartitionedServer.selectSettings(settings, partition), streams);
+        } else if (Files.exists(partitionDirectory.resolve("checkpoint"))) {
+          throw new IOException(
+              "directory="
+                  + partitionDirectory
+                  + " has no server-identity, and may hold entries that were not printed");
         }
       } catch (IOException | CompletionException e) {
         // The other partitions may hold the shard intact.

@@ -99,6 +99,7 @@ final class NodeProcess {
         id.role() == NodeId.Role.SERVER ? PartitionedServer.selectSettings(settings, 0) : settings;
     LocalDisk disk = process.openDisk(settings.get(DATA_DIRECTORY));
     PartitionLayout.storeCountIfNew(settings);
+    PartitionLayout.spreadSkipRequest(settings.get(DATA_DIRECTORY));
     NettyRuntime runtime =
         new NettyRuntime(id.toString(), process::haltProcess, credentials, firstSettings);
     NodeContext nodeContext = process.createContext(runtime, disk, firstSettings);

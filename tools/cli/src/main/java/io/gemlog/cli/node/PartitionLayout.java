@@ -18,6 +18,7 @@ final class PartitionLayout {
 
   private static final long MIN_HEAP_BYTES_PER_PARTITION = 768 << 20;
   private static final int MAX_AUTOMATIC_COUNT = 16;
+  private static final String SKIP_UNREADABLE_PAGES = "skip-unreadable-pages";
 
   private PartitionLayout() {}
 
@@ -65,6 +66,20 @@ final class PartitionLayout {
     if (!DiskStorage.isFormatted(directory)) {
       PrivateFiles.createDirectories(
           getDirectory(directory, settings.get(NodeSettings.PARTITIONS) - 1));
+    }
+  }
+
+  /**
+   * Passes an operator's request in the data directory on to each partition, which deletes its own.
+   */
+  static void spreadSkipRequest(Path dataDirectory) throws IOException {
+    if (Files.exists(dataDirectory.resolve(SKIP_UNREADABLE_PAGES))) {
+      for (int partition = 1; partition < countStoredPartitions(dataDirectory); partition++) {
+        Path directory = getDirectory(dataDirectory, partition);
+        if (DiskStorage.isFormatted(directory)) {
+          PrivateFiles.openFile(directory.resolve(SKIP_UNREADABLE_PAGES)).close();
+        }
+      }
     }
   }
 }

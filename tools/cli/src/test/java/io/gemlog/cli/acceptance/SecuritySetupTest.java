@@ -83,6 +83,28 @@ final class SecuritySetupTest {
   }
 
   @Test
+  void oneFileMayHoldTheCertificateAndItsKey() throws IOException {
+    Settings settings =
+        new Settings(LocalCredentials.create(directory, "test").getNodeSettings())
+            .with(NodeSettings.CLUSTER_ID, "test")
+            .with(NodeSettings.ADDRESS, "127.0.0.1:1");
+    String certificate =
+        Files.readString(Path.of(settings.get(SecuritySettings.TLS_CERTIFICATE_FILE)));
+    String key = Files.readString(Path.of(settings.get(SecuritySettings.TLS_KEY_FILE)));
+
+    for (String contents : List.of(certificate + key, key + certificate)) {
+      Path file = Files.writeString(directory.resolve("combined.pem"), contents);
+      try (NodeCredentials credentials =
+          NodeCredentials.load(
+              settings
+                  .with(SecuritySettings.TLS_CERTIFICATE_FILE, file)
+                  .with(SecuritySettings.TLS_KEY_FILE, file))) {
+        assertThat(credentials.getCertificateExpiry()).isAfter(Instant.now());
+      }
+    }
+  }
+
+  @Test
   void nodeWithoutCredentialsStaysOnLoopback() throws IOException {
     runController("--bind-host=0.0.0.0").assertFailure(1, "beyond loopback", "--insecure");
     runController("--insecure=false", "--bind-host=::").assertFailure(1, "beyond loopback");

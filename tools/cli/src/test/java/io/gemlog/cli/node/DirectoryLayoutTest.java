@@ -58,6 +58,7 @@ final class DirectoryLayoutTest {
     "SERVER, lost+found .snapshot .lock",
     "SERVER, server-identity.tmp checkpoint wal-1 run-2 index-3 damaged-1f-run-1",
     "SERVER, view view-copy stop-position",
+    "SERVER, wal-1 expect-wal-1 skip-unreadable-pages",
     "SERVER, server-identity notes.txt",
     "CONTROLLER, lost+found raft.log.tmp raft.log.corrupt"
   })

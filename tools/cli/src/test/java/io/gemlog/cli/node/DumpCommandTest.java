@@ -59,6 +59,11 @@ final class DumpCommandTest {
       assertThat(result.exitStatus()).isEqualTo(1);
       assertThat(result.error()).contains("partition=0", "is damaged");
       assertThat(new String(result.output(), UTF_8)).contains(log, "saved");
+
+      Files.delete(
+          PartitionLayout.getDirectory(cluster.getServer(1).getDataDirectory(), 1)
+              .resolve("server-identity"));
+      dumpShard(cluster, shard).assertFailure(1, "partition=1", "has no server-identity");
     }
   }
 

@@ -48,6 +48,19 @@ final class PartitionLayoutTest {
   }
 
   @Test
+  void requestToSkipUnreadablePagesReachesEveryPartition() throws IOException {
+    Path partition = Files.createDirectory(PartitionLayout.getDirectory(directory, 2));
+    Files.createFile(partition.resolve("server-identity"));
+    PartitionLayout.spreadSkipRequest(directory);
+    assertThat(partition.resolve("skip-unreadable-pages")).doesNotExist();
+
+    Files.createFile(directory.resolve("skip-unreadable-pages"));
+    PartitionLayout.spreadSkipRequest(directory);
+
+    assertThat(partition.resolve("skip-unreadable-pages")).exists();
+  }
+
+  @Test
   void countIncludesEveryStoredPartition() throws IOException {
     Files.createDirectory(PartitionLayout.getDirectory(directory, 3));
 
