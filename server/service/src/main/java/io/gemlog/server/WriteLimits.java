@@ -10,8 +10,10 @@ import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.producer.OrderVerdict;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.replication.Primary;
+import io.gemlog.server.producer.OrderRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,25 @@ final class WriteLimits {
         && !sealedLogs.permitsWrite(write, requireNonNull(tail.findWriteState(write)))) {
       return sealedLogs.createRefusal(write.requestId(), write.name());
     }
-    return primary.getFullDisks().findRefusal(write, primary.getConfiguration());
+    Refusal refusal = primary.getFullDisks().findRefusal(write, primary.getConfiguration());
+    return refusal == null || isBehindOrder(write) ? null : refusal;
+  }
+
+  /**
+   * Returns whether the log has passed the position of {@code write}. Its verdict then changes no
+   * log, and a refusal for capacity would suggest that the original append is not stored.
+   */
+  private boolean isBehindOrder(Write write) {
+    LogState stored = write.order().isEmpty() ? null : tail.findWriteState(write);
+    if (stored == null
+        || !(write.operation() instanceof WriteOperation.Append)
+        || tail.isExpired(write.name(), stored)) {
+      return false;
+    }
+    OrderVerdict verdict =
+        new OrderRules(write.order(), StagingRules.selectState(write, stored))
+            .findVerdict(write.condition(), /* applicable= */ true);
+    return verdict != null && !verdict.isEarly();
   }
 
   /** Returns whether a quota limits the number of logs that include {@code name}. */
@@ -60,7 +80,7 @@ final class WriteLimits {
                 && write.operation().toChange(write.name(), state, 0) instanceof LogChange change
             ? findFullIndex(write.requestId(), change, state)
             : null;
-    if (exhaustion != null) {
+    if (exhaustion != null && !isBehindOrder(write)) {
       return exhaustion;
     }
     String excess = findExcessProperties(write);
