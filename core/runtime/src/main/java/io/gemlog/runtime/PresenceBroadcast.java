@@ -145,6 +145,11 @@ public final class PresenceBroadcast<T> extends FairTask {
       cursors.replace(watcher, page.next);
       roundBytes += page.costBytes;
       watcher.sendFrame(page.frame);
+      if (cursor.listingVersion() > 0 && page.next.listingVersion() == 0) {
+        // This round's cached changes may be older than the states of the listing.
+        resumeWatcher(watcher);
+        return;
+      }
     }
   }
 

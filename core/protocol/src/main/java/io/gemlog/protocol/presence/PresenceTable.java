@@ -25,7 +25,7 @@ public final class PresenceTable {
   /**
    * What a watcher has received.
    *
-   * @param version of the last change
+   * @param version of the last change, or during a listing of the last listed connection's first
    * @param listingVersion during a listing, the table's version at its start, and otherwise 0
    */
   public record Cursor(long version, long listingVersion) {
@@ -39,6 +39,10 @@ public final class PresenceTable {
   private record Versions(long latest, long first) {}
 
   private final NavigableMap<Long, PresenceState> statesByVersion = new TreeMap<>();
+
+  /** The order of a listing, in which a change does not move a state. */
+  private final NavigableMap<Long, PresenceState> statesByFirstVersion = new TreeMap<>();
+
   private final Map<Long, Versions> versionsById = new HashMap<>();
   private final NavigableSet<Long> removalVersions = new TreeSet<>();
   private long version;
@@ -86,10 +90,12 @@ public final class PresenceTable {
     }
     long firstVersion = previous == null ? version : previous.first;
     if (state.value() == null && firstVersion > readVersion) {
+      statesByFirstVersion.remove(firstVersion);
       return;
     }
     versionsById.put(state.connectionId(), new Versions(version, firstVersion));
     statesByVersion.put(version, state);
+    statesByFirstVersion.put(firstVersion, state);
     if (state.value() == null) {
       removalVersions.add(version);
     }
@@ -105,13 +111,18 @@ public final class PresenceTable {
       forgottenVersion = removalVersions.first();
       removalVersions.remove(forgottenVersion);
       PresenceState removal = statesByVersion.remove(forgottenVersion);
-      if (removal != null) {
-        versionsById.remove(removal.connectionId());
+      Versions versions = removal == null ? null : versionsById.remove(removal.connectionId());
+      if (versions != null) {
+        statesByFirstVersion.remove(versions.first);
       }
     }
   }
 
-  /** Returns the next changes after {@code cursor}, through {@code maxVersion} at most. */
+  /**
+   * Returns the next changes after {@code cursor}, through {@code maxVersion} at most. A listing
+   * has the current state of each connection that had one at its start, which may be of a later
+   * version.
+   */
   public Page readPage(Cursor cursor, long maxVersion) {
     readVersion = Math.max(readVersion, maxVersion);
     boolean startsListing =
@@ -121,9 +132,10 @@ public final class PresenceTable {
     long listingVersion = startsListing ? maxVersion : cursor.listingVersion;
     long afterVersion = startsListing ? 0 : cursor.version;
     List<PresenceState> states = new ArrayList<>();
-    long endVersion = maxVersion;
+    long endVersion = listing ? listingVersion : maxVersion;
+    var source = listing ? statesByFirstVersion : statesByVersion;
     int bytes = 0;
-    for (var entry : statesByVersion.subMap(afterVersion, false, maxVersion, true).entrySet()) {
+    for (var entry : source.subMap(afterVersion, false, endVersion, true).entrySet()) {
       states.add(entry.getValue());
       bytes += entry.getValue().getCostBytes();
       if (bytes >= FRAME_BYTES) {

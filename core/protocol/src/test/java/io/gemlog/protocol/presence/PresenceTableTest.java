@@ -75,6 +75,26 @@ final class PresenceTableTest {
   }
 
   @Test
+  void listingHasEveryStateThatChangesMeanwhile() {
+    PresenceTable table = new PresenceTable();
+    Runnable changeStates =
+        () -> {
+          for (long connectionId = 0; connectionId < 100; connectionId++) {
+            table.putState(new PresenceState(connectionId, 1, "", new byte[1000]));
+          }
+        };
+    changeStates.run();
+    Watcher watcher = new Watcher();
+
+    do {
+      watcher.readPage(table);
+      changeStates.run();
+    } while (watcher.cursor.listingVersion() > 0);
+
+    assertThat(watcher.statesById).hasSize(100);
+  }
+
+  @Test
   void retainsFewRemovals() {
     PresenceTable table = new PresenceTable();
     for (long connectionId = 0; connectionId < 1000; connectionId++) {
