@@ -34,6 +34,11 @@ final class FeedQuery extends Query {
   }
 
   @Override
+  boolean mayHaveRun() {
+    return super.mayHaveRun() || reader.hasCompletedWatch();
+  }
+
+  @Override
   void handleResult(ClientMessage result) {
     if (result instanceof FeedResult changes) {
       withdraw();

@@ -61,6 +61,7 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
   private long pageCharacters;
   private boolean advanced;
   private boolean released;
+  private boolean completedWatch;
 
   FeedReader(ClientEngine engine, FeedRequest request, long deadlineNanos) {
     super(deadlineNanos);
@@ -211,6 +212,7 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
 
   final void handleResult(FeedQuery query, FeedResult result) {
     endQuery(query);
+    completedWatch |= query.mode == Mode.WATCH;
     FeedRange range = query.range;
     if (result.position().endHash() < range.position.endHash()) {
       addSplitRange(range.splitAt(result.position().endHash()), query.mode);
@@ -295,6 +297,10 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
 
   final int getRangeCount() {
     return rangeCount;
+  }
+
+  final boolean hasCompletedWatch() {
+    return completedWatch;
   }
 
   final boolean hasChanges() {

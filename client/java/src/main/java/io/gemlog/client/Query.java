@@ -9,6 +9,12 @@ import io.gemlog.protocol.message.Message;
 abstract sealed class Query extends Request
     permits FeedQuery, FutureQuery, Listing.ShardQuery, PresenceQuery, Subscription {
 
+  /**
+   * The attempts that a server may have admitted. It sends no confirmation, so only a refusal at
+   * its admission excludes one. Maintained by {@link QueryQueue}.
+   */
+  int admittedAttemptCount;
+
   Query(long deadlineNanos) {
     super(deadlineNanos);
   }
@@ -21,6 +27,11 @@ abstract sealed class Query extends Request
   /** Returns whether others should be repeated first, because no result is likely to be due. */
   boolean isIdleAt(long clockMillis) {
     return false;
+  }
+
+  /** Returns whether the caller may have relied on this query before its latest refusal. */
+  boolean mayHaveRun() {
+    return admittedAttemptCount > 0;
   }
 
   /** Ends a query whose next entry a trim or delete has removed. */

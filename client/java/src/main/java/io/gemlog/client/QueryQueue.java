@@ -74,6 +74,7 @@ final class QueryQueue extends RequestQueue {
       primary.writeScheduler.onQueryStarting();
       sent.addLast(query);
       table.assignId(query);
+      query.admittedAttemptCount++;
       primary.startAttempt(query, query.createAttempt());
     } else {
       waiting.addLast(query);
@@ -133,24 +134,31 @@ final class QueryQueue extends RequestQueue {
 
   @Override
   void handleRefusal(Request request, Refusal refusal) {
+    Query query = (Query) request;
     endAttempt(request);
+    if (refusal.code() == RefusalCode.OVERLOADED || refusal.code() == RefusalCode.USE_BACKUP) {
+      query.admittedAttemptCount--;
+    }
     if (abandoned.equals(request.list)) {
       return;
     }
-    postponeQuery((Query) request);
+    postponeQuery(query);
     if (request instanceof Subscription subscription
         && (subscription.source == Subscribe.Source.BACKUP
             || refusal.code() == RefusalCode.USE_BACKUP)) {
       mover.accept(subscription, refusal);
     } else if (refusal.code() == RefusalCode.TRIMMED) {
-      ((Query) request).handleRemoval(new TrimmedException(refusal.message(), refusal.value()));
+      query.handleRemoval(new TrimmedException(refusal.message(), refusal.value()));
     } else if (refusal.code() == RefusalCode.DELETED) {
-      ((Query) request).handleRemoval(new DeletedException(refusal.message(), refusal.value()));
+      query.handleRemoval(new DeletedException(refusal.message(), refusal.value()));
     } else if (refusal.code() == RefusalCode.CONDITION_FAILED
         && request instanceof Subscription subscription) {
       subscription.handleConflict(refusal.message(), refusal.value());
-    } else if (refusal.code() == RefusalCode.OVERLOADED && !request.hasDeadline()) {
-      // A subscription has no timeout, so its retries would hide the limit from the subscriber.
+    } else if (refusal.code() == RefusalCode.OVERLOADED
+        && !request.hasDeadline()
+        && !query.mayHaveRun()) {
+      // A new subscription has no timeout, so its retries would hide the limit from the subscriber.
+      // One that resumes waits for capacity, as it waits for a primary.
       request.abort(RejectedException.Reason.BUFFER_FULL, refusal.message());
     } else if (!abortIfFinal(request, refusal)) {
       scheduleRetry();
