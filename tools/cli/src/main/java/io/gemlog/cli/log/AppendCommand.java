@@ -15,6 +15,7 @@ import io.gemlog.protocol.WriteCondition;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,6 +31,9 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = "Append DATA, or each line of standard input, and print the last entry number.")
 public final class AppendCommand extends LogCommand {
+  /** After a signal, the outcome of the sent batch is awaited for this long. */
+  private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   @Parameters(
       index = "1",
       arity = "0..1",
@@ -46,6 +50,14 @@ public final class AppendCommand extends LogCommand {
 
   private final AtomicLong appendedLineCount = new AtomicLong();
   private long lastEntryNumber;
+
+  /** Guards {@link #lastEntryNumber} and the following fields against the shutdown hook. */
+  private final Object lock = new Object();
+
+  /** The size of the sent batch whose outcome is not known, or 0. */
+  private int unknownLineCount;
+
+  private boolean stopped;
 
   @Mixin private final WriterEpochOption writerEpoch = new WriterEpochOption();
 
@@ -66,38 +78,92 @@ public final class AppendCommand extends LogCommand {
   private void appendLines(GemlogClient client, StandardStreams streams)
       throws IOException, InterruptedException {
     LineBatcher batcher = LineBatcher.start(new LineReader(streams.input(), keepCarriageReturn));
-    List<byte[]> batch = List.of();
+    Thread shutdownHook = new Thread(() -> stopAppends(streams));
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
     try (var _ =
         progress.startPrinter(
             streams,
             ProgressOption.INPUT_DESCRIPTOR,
             () -> "appended " + appendedLineCount + " lines")) {
-      for (batch = batcher.takeBatch(); !batch.isEmpty(); batch = batcher.takeBatch()) {
+      for (var batch = batcher.takeBatch(); !batch.isEmpty(); batch = batcher.takeBatch()) {
         appendBatch(client, batch);
       }
     } catch (IOException | CompletionException e) {
-      if (appendedLineCount.get() > 0) {
-        streams.printDiagnostic(
-            "appended input lines 1 to %d; lastEntryNumber=%d"
-                .formatted(appendedLineCount.get(), lastEntryNumber));
+      reportPrefix(streams);
+      throw e;
+    } finally {
+      try {
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+      } catch (IllegalStateException _) {
+        shutdownHook.join();
       }
-      if (e.getCause() instanceof OutcomeUnknownException) {
+    }
+  }
+
+  /** Runs after a signal: prevents further batches, and reports the prefix. */
+  private void stopAppends(StandardStreams streams) {
+    synchronized (lock) {
+      stopped = true;
+      long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT_NANOS;
+      try {
+        while (unknownLineCount > 0 && deadlineNanos - System.nanoTime() > 0) {
+          TimeUnit.NANOSECONDS.timedWait(lock, deadlineNanos - System.nanoTime());
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+      if (appendedLineCount.get() + unknownLineCount == 0) {
+        streams.printDiagnostic("appended no input line");
+      }
+      reportPrefix(streams);
+    }
+  }
+
+  private void reportPrefix(StandardStreams streams) {
+    synchronized (lock) {
+      long count = appendedLineCount.get();
+      if (count > 0) {
+        streams.printDiagnostic(
+            "appended input lines 1 to %d; lastEntryNumber=%d".formatted(count, lastEntryNumber));
+      }
+      if (unknownLineCount > 0) {
         streams.printDiagnostic(
             "input lines %d to %d are either all appended or all absent; no later line was sent"
-                .formatted(appendedLineCount.get() + 1, appendedLineCount.get() + batch.size()));
+                .formatted(count + 1, count + unknownLineCount));
+      }
+    }
+  }
+
+  private void appendBatch(GemlogClient client, List<byte[]> batch) throws InterruptedException {
+    WriteCondition condition =
+        ifLast.isPresent() && appendedLineCount.get() > 0
+            ? WriteCondition.ofLastEntryNumber(lastEntryNumber)
+            : ifLast.getCondition();
+    synchronized (lock) {
+      while (stopped) {
+        lock.wait(); // The JVM halts after the shutdown hook.
+      }
+      unknownLineCount = batch.size();
+    }
+    try {
+      long last =
+          client.appendBatchIf(log, condition, batch, LogProperties.EMPTY).join().lastEntryNumber();
+      recordOutcome(batch.size(), last);
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof OutcomeUnknownException)) {
+        recordOutcome(0, lastEntryNumber);
       }
       throw e;
     }
   }
 
-  private void appendBatch(GemlogClient client, List<byte[]> batch) {
-    WriteCondition condition =
-        ifLast.isPresent() && appendedLineCount.get() > 0
-            ? WriteCondition.ofLastEntryNumber(lastEntryNumber)
-            : ifLast.getCondition();
-    lastEntryNumber =
-        client.appendBatchIf(log, condition, batch, LogProperties.EMPTY).join().lastEntryNumber();
-    appendedLineCount.addAndGet(batch.size());
+  private void recordOutcome(int lineCount, long last) {
+    synchronized (lock) {
+      lastEntryNumber = last;
+      appendedLineCount.addAndGet(lineCount);
+      unknownLineCount = 0;
+      lock.notifyAll();
+    }
   }
 
   /** Returns the last entry number for an empty input, which must not create the log. */

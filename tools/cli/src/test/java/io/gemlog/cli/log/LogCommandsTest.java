@@ -301,6 +301,26 @@ final class LogCommandsTest {
   }
 
   @Test
+  void terminatedAppendReportsItsLines() throws Exception {
+    Process writer = startProcess("append", "terminated");
+    Process follower = startProcess("read", "terminated", "--follow");
+    try (Writer input = writer.outputWriter(UTF_8)) {
+      input.append("first\nsecond\n").flush();
+      assertThat(follower.inputReader(UTF_8).lines().limit(2)).containsExactly("first", "second");
+
+      // Unlike Process.destroy, this leaves the pipes open.
+      writer.toHandle().destroy();
+
+      assertThat(writer.waitFor()).isEqualTo(143);
+      assertThat(new String(writer.getErrorStream().readAllBytes(), UTF_8))
+          .contains("appended input lines 1 to 2; lastEntryNumber=2");
+    } finally {
+      follower.destroyForcibly();
+      writer.destroyForcibly();
+    }
+  }
+
+  @Test
   void unansweredBatchExitsWithStatus4() throws Exception {
     Process writer = startProcess("append", "unknown", "--timeout=5");
     Process follower = startProcess("read", "unknown", "--follow");
