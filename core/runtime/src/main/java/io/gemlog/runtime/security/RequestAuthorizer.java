@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
@@ -97,7 +98,7 @@ public final class RequestAuthorizer implements ConnectionHandler {
     }
     Message denial = findDenial(message);
     if (denial == null) {
-      node.onMessage(message instanceof SetPresence set ? stampSubject(set) : message);
+      node.onMessage(restrictRequest(message));
       return;
     }
     connection.send(denial);
@@ -105,6 +106,36 @@ public final class RequestAuthorizer implements ConnectionHandler {
       connection.close();
       node.onClose(false, goodbye.reason());
     }
+  }
+
+  /** Adds to a permitted request what only the token knows. */
+  private Message restrictRequest(Message message) {
+    if (message instanceof Write write
+        && write.operation() instanceof WriteOperation.Append
+        && !token.permits(Operation.APPEND, write.name())) {
+      return requireExistingLog(write);
+    }
+    return message instanceof SetPresence set ? stampSubject(set) : message;
+  }
+
+  private static Write requireExistingLog(Write write) {
+    WriteCondition condition = write.condition();
+    return new Write(
+        write.requestId(),
+        write.previousId(),
+        write.predecessorId(),
+        write.oldestRetainedId(),
+        write.createdMillis(),
+        write.name(),
+        new WriteCondition(
+            condition.expectedLastEntryNumber(),
+            WriteCondition.Existence.PRESENT,
+            condition.expectedProperties(),
+            condition.identity()),
+        write.operation(),
+        write.order(),
+        write.writeId(),
+        write.token());
   }
 
   private SetPresence stampSubject(SetPresence request) {
@@ -178,8 +209,9 @@ public final class RequestAuthorizer implements ConnectionHandler {
 
   /**
    * An append that also updates properties, as one with an order does, needs both operations. An
-   * import needs admin and manage. A snapshot needs append, or manage if it is confirmed. A fork
-   * needs append, and manage for properties that it cannot inherit.
+   * update alone needs append only to create its log. An import needs admin and manage. A snapshot
+   * needs append, or manage if it is confirmed. A fork needs append, and manage for properties that
+   * it cannot inherit.
    */
   private @Nullable Refusal findWriteDenial(Write write) {
     boolean imports =
@@ -203,7 +235,9 @@ public final class RequestAuthorizer implements ConnectionHandler {
     if (write.operation() instanceof WriteOperation.Append append) {
       boolean hasUpdates = !append.propertyUpdates().isEmpty() || !write.order().isEmpty();
       Refusal denial =
-          hasUpdates && append.entries().count() == 0
+          hasUpdates
+                  && append.entries().count() == 0
+                  && write.condition().existence() != WriteCondition.Existence.ABSENT
               ? null
               : findLogDenial(write.requestId(), Operation.APPEND, write.name());
       if (denial != null || !hasUpdates) {

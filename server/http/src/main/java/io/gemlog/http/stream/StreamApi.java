@@ -187,14 +187,28 @@ public final class StreamApi {
     }
   }
 
-  /** Closing a log and setting its expiry also need {@link Operation#MANAGE}. */
+  /** A write that also closes a log or sets its expiry needs {@link Operation#MANAGE} too. */
   private Operation getRequiredOperation(Exchange exchange, String log) {
     return switch (exchange.getMethod().name()) {
       case "GET", "HEAD" -> Operation.READ;
-      case "POST", "PUT" -> isViewerRequest(exchange, log) ? Operation.READ : Operation.APPEND;
+      case "POST", "PUT" -> {
+        if (isViewerRequest(exchange, log)) {
+          yield Operation.READ;
+        }
+        yield onlyClosesLog(exchange) ? Operation.MANAGE : Operation.APPEND;
+      }
       case "DELETE" -> Operation.MANAGE;
       default -> throw HttpError.ofMethod(exchange.getMethod(), "GET, HEAD, PUT, POST, DELETE");
     };
+  }
+
+  /** Returns whether a request closes a log, and can neither create one nor add an entry. */
+  private static boolean onlyClosesLog(Exchange exchange) {
+    return exchange.getMethod().equals(HttpMethod.POST)
+        && exchange.getBody().length == 0
+        && StreamHeaders.requestsClose(exchange)
+        && !exchange.hasParameter("absent", "empty")
+        && !YjsRequests.addressesAwareness(exchange);
   }
 
   /** The stock Yjs provider opens and leaves a document with requests that need not write. */
@@ -252,7 +266,7 @@ public final class StreamApi {
         exchange,
         jsonWorker,
         splitter ->
-            new CreateRequest(writer, exchange, log, splitter, mark, source)
+            new CreateRequest(writer, exchange, log, splitter, mark, client, source)
                 .startUnlessDisconnected());
   }
 

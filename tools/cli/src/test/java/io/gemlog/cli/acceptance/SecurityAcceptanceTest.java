@@ -13,6 +13,7 @@ import io.gemlog.cli.RawConnection;
 import io.gemlog.cli.console.SubscriberQueue;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.ClientBuilder;
+import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.Presence;
 import io.gemlog.client.RejectedException;
@@ -152,6 +153,25 @@ final class SecurityAcceptanceTest {
       assertThat(writer.append(log, DATA).join().lastEntryNumber()).isEqualTo(1);
       manager.appendBatchIf(log, WriteCondition.NONE, List.of(), properties).join();
       assertThat(reader.list(prefix).join()).containsExactly(log);
+      manager.delete(log).join();
+    }
+  }
+
+  @Test
+  void propertyUpdateCreatesALogOnlyWithAppend() throws Exception {
+    LogProperties properties = LogProperties.of(Map.of("key", "value"));
+    var ifAbsent =
+        new WriteCondition(
+            WriteCondition.ANY_ENTRY_NUMBER, WriteCondition.Existence.ABSENT, LogProperties.EMPTY);
+    try (GemlogClient manager = createBuilder().token(issueToken(HOUR, MANAGE)).build();
+        GemlogClient owner = createBuilder().token(issueToken(HOUR, APPEND, MANAGE)).build()) {
+      assertThatThrownBy(
+              manager.appendBatchIf(log, WriteCondition.NONE, List.of(), properties)::join)
+          .hasCauseInstanceOf(ConflictException.class);
+      assertForbidden(
+          manager.appendBatchIf(log, ifAbsent, List.of(), properties), "operation=append");
+
+      owner.appendBatchIf(log, ifAbsent, List.of(), properties).join();
       manager.delete(log).join();
     }
   }

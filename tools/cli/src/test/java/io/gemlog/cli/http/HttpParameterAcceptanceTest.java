@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.cli.ClusterExtension;
 import io.gemlog.cli.HttpApi;
 import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,5 +60,28 @@ final class HttpParameterAcceptanceTest {
     assertThat(getHeader(api.send("HEAD", path + query, ""), "Gemlog-Retain-Entries"))
         .isEqualTo("1");
     assertError(api.send("POST", path + query, "y", BINARY), 412, "fenced");
+  }
+
+  @Test
+  void putMarksAnExistingLogAsSnapshotted() {
+    assertThat(putSnapshotted().statusCode()).isEqualTo(200);
+
+    try (var client = CLUSTER.createClientBuilder().build()) {
+      assertThat(client.getState(log).join().properties().getValue("snapshotted"))
+          .isEqualTo("true");
+    }
+    assertThat(api.send("GET", path, "").body()).isEqualTo("a");
+  }
+
+  @Test
+  void putThatCannotMarkAFencedLogIsRefused() {
+    api.send("POST", "/v1/fence/" + log, "");
+
+    assertError(putSnapshotted(), 412, "fenced");
+    assertThat(api.send("PUT", path, "", BINARY).statusCode()).isEqualTo(200);
+  }
+
+  private HttpResponse<String> putSnapshotted() {
+    return api.send("PUT", path, "", BINARY[0], BINARY[1], "Gemlog-Snapshotted", "true");
   }
 }

@@ -105,6 +105,38 @@ final class HttpSecurityAcceptanceTest {
   }
 
   @Test
+  void manageClosesALogButNeitherAppendsToOneNorCreatesOne() {
+    String path = "/v1/stream/doc/" + UUID.randomUUID();
+    String manager = issueToken(Duration.ofHours(1), Operation.MANAGE);
+    String[] closing = {"Authorization", manager, "Stream-Closed", "true"};
+    assertError(api.send("POST", path + "?absent=empty", "", closing), 403, "append");
+    api.send("PUT", path, "", "Authorization", issueToken(Duration.ofHours(1), Operation.APPEND));
+
+    assertError(api.send("POST", path, "last", closing), 403, "append");
+    assertThat(api.send("POST", path, "", closing).statusCode()).isEqualTo(204);
+    api.send("DELETE", path, "", "Authorization", manager);
+  }
+
+  @Test
+  void readConfirmsALogWithATtlThatOnlyManageCreates() {
+    String path = "/v1/stream/doc/" + UUID.randomUUID();
+    String reader = issueToken(Duration.ofHours(1), Operation.READ);
+    String editor = issueToken("test", Duration.ofHours(1), Operation.READ, Operation.APPEND);
+    String owner = issueToken("test", Duration.ofHours(1), Operation.APPEND, Operation.MANAGE);
+    assertError(putWithTtl(path, editor, "3600"), 403, "manage");
+    assertThat(putWithTtl(path, owner, "3600").statusCode()).isEqualTo(201);
+
+    assertThat(putWithTtl(path, reader, "3600").statusCode()).isEqualTo(200);
+    assertThat(putWithTtl(path, editor, "3600").statusCode()).isEqualTo(200);
+    assertError(putWithTtl(path, editor, "1"), 409, "configuration-mismatch");
+    api.send("DELETE", path, "", "Authorization", owner);
+  }
+
+  private HttpResponse<String> putWithTtl(String path, String token, String ttlSeconds) {
+    return api.send("PUT", path, "", "Authorization", token, "Stream-TTL", ttlSeconds);
+  }
+
+  @Test
   void producerBelongsToItsSubject() {
     String path = "/v1/stream/doc/" + UUID.randomUUID();
     String[] ann = {"Authorization", issueToken("ann", Duration.ofHours(1), Operation.APPEND)};
@@ -378,9 +410,10 @@ final class HttpSecurityAcceptanceTest {
     return issueToken("test", lifetime, operation);
   }
 
-  private static String issueToken(String subject, Duration lifetime, Operation operation) {
+  private static String issueToken(String subject, Duration lifetime, Operation... operations) {
     AccessToken token =
-        new AccessToken(subject, List.of(operation), List.of("doc/"), Instant.now().plus(lifetime));
+        new AccessToken(
+            subject, List.of(operations), List.of("doc/"), Instant.now().plus(lifetime));
     return "Bearer " + CLUSTER.getCluster().getCredentials().issueToken(token);
   }
 }

@@ -1,5 +1,6 @@
 package io.gemlog.http.stream.write;
 
+import static io.gemlog.protocol.Failures.unwrapFailure;
 import static io.netty.handler.codec.http.HttpResponseStatus.CONFLICT;
 import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
@@ -24,6 +25,7 @@ import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.runtime.security.Operation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.time.DateTimeException;
@@ -32,7 +34,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** PUT: creates a log or a fork, or confirms that it exists with the same configuration. */
@@ -52,23 +53,32 @@ public final class CreateRequest extends WriteRequest {
   private final ContentType contentType;
   private final boolean closing;
   private final boolean hasDefaultTtl;
+  private final boolean creationNeedsManage;
   private final LogProperties retention;
+  private final LogProperties mark;
+  private final GemlogClient markClient;
   private final LogProperties properties;
   private final List<byte[]> entries;
   private final @Nullable ForkSource source;
   private @Nullable FencedException fence;
   private @Nullable ConflictException forkConflict;
 
-  /** {@code mark} is the update that declares the log snapshotted, or empty. */
+  /**
+   * {@code mark} is the update that declares the log snapshotted, or empty. {@code markClient}
+   * stores it in an existing log, without the write id that stands for a creation.
+   */
   public CreateRequest(
       GemlogClient client,
       Exchange exchange,
       String log,
       BodySplitter splitter,
       LogProperties mark,
+      GemlogClient markClient,
       @Nullable ForkSource source) {
     super(client, exchange, log);
     this.source = source;
+    this.mark = mark;
+    this.markClient = markClient;
     if (exchange.findHeader(HttpHeaderNames.IF_MATCH) != null
         || exchange.findHeader(StreamHeaders.CREATED_AFTER) != null) {
       throw StreamErrors.createUnsupported("If-Match or Gemlog-Created-After on PUT");
@@ -93,7 +103,8 @@ public final class CreateRequest extends WriteRequest {
       values.put(LifecycleProperties.CLOSED, "true");
     }
     this.retention = RetentionHeaders.parseLimits(exchange);
-    if (!values.isEmpty() || !retention.isEmpty()) {
+    this.creationNeedsManage = !values.isEmpty() || !retention.isEmpty();
+    if (creationNeedsManage && !permitsOperation(Operation.READ)) {
       exchange.getAuthorization().checkLog(Operation.MANAGE, getAuthorizedName());
     }
     contentType.addProperties(values);
@@ -145,15 +156,23 @@ public final class CreateRequest extends WriteRequest {
   void start() {
     // The repetition of a fork would read the source only to conflict.
     if (source == null
-        && exchange.getAuthorization().permitsLog(Operation.APPEND, getAuthorizedName())) {
+        && permitsOperation(Operation.APPEND)
+        && (!creationNeedsManage || permitsOperation(Operation.MANAGE))) {
       createLog();
     } else {
       readState();
     }
   }
 
+  private boolean permitsOperation(Operation operation) {
+    return exchange.getAuthorization().permitsLog(operation, getAuthorizedName());
+  }
+
   private void createLog() {
     exchange.getAuthorization().checkLog(Operation.APPEND, getAuthorizedName());
+    if (creationNeedsManage) {
+      exchange.getAuthorization().checkLog(Operation.MANAGE, getAuthorizedName());
+    }
     WriteCondition condition =
         IF_ABSENT
             .withExpectedProperties(ForkLinks.UNLINKED)
@@ -166,9 +185,12 @@ public final class CreateRequest extends WriteRequest {
 
   @Override
   List<String> getStateKeys() {
-    return source == null
-        ? super.getStateKeys()
-        : Stream.concat(super.getStateKeys().stream(), Stream.of(ForkProperties.ORIGIN)).toList();
+    List<String> keys = new ArrayList<>(super.getStateKeys());
+    keys.addAll(mark.values().keySet());
+    if (source != null) {
+      keys.add(ForkProperties.ORIGIN);
+    }
+    return keys;
   }
 
   /** Confirming an existing log is no write, and needs no epoch. */
@@ -216,6 +238,44 @@ public final class CreateRequest extends WriteRequest {
         throw new HttpError(CONFLICT, "configuration-mismatch", message);
       }
     }
+    if (!tryMarkLog(state)) {
+      confirmLog(state);
+    }
+  }
+
+  /**
+   * Returns whether it has started to mark an existing log as snapshotted. A mark that only the
+   * log's prefix implies must not keep a viewer from opening it.
+   */
+  private boolean tryMarkLog(LogState state) {
+    if (mark.isEmpty() || new SnapshotCatalog(state.properties()).isSnapshottedWithoutVersions()) {
+      return false;
+    }
+    boolean closed = LifecycleProperties.isClosed(state);
+    if (RetentionHeaders.parseSnapshotted(exchange).isEmpty()
+        && (closed || fence != null || !permitsOperation(Operation.APPEND))) {
+      return false;
+    }
+    exchange.getAuthorization().checkLog(Operation.APPEND, getAuthorizedName());
+    if (closed) {
+      throw new HttpError(CONFLICT, "closed", "log=" + log + " is closed");
+    }
+    if (fence != null) {
+      super.handleFailure(fence);
+      return true;
+    }
+    exchange.await(
+        markClient.appendBatchIf(
+            log,
+            precondition.createCondition(WriteCondition.Existence.PRESENT, LogProperties.EMPTY),
+            List.of(),
+            mark),
+        _ -> readState(),
+        failure -> handleFailure(unwrapFailure(failure)));
+    return true;
+  }
+
+  private void confirmLog(LogState state) {
     respondWithoutWrite(
         state,
         () ->
