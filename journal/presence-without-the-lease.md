@@ -5,4 +5,4 @@
 - **Cause:** Live reads tested the [lease](revocation-at-a-paused-server.md) before each page, and presence did not.
 - **Fix:** Presence makes the same test before each frame and each value. The tab repeats its request, which waits for the lease.
 - **Cost:** A few readings of the clock per frame, with credentials.
-- **Test:** `presence-lease.test.ts`
+- **Test:** The last case of `presence.test.ts`

@@ -316,3 +316,17 @@ test("nobody disappears when the primary, which is also a tab's server, is kille
   await pollValue(() => ada.events.slice(2)).toEqual(["-viewer"]);
   await pollValue(() => lost.presence.getStates().size).toBe(0);
 });
+
+test("presence ends at a server that may have missed a revocation", async () => {
+  const servers = await cluster.getServers();
+  for (const stopped of servers.filter(({ pid }) => !pid)) {
+    await cluster.startNode(stopped.id);
+  }
+  const server = servers.find(({ pid }) => pid)!;
+  const { received } = await joinOnRawSocket(server.httpUrl, "notes/lease");
+  await pollValue(() => received.text.length).toBeGreaterThan(0);
+
+  await cluster.isolateServer(server, () =>
+    pollValue(() => received.ended).toBe(true),
+  );
+});
