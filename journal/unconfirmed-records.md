@@ -35,7 +35,7 @@ A log whose only entries are unconfirmed is stored as an empty one. Otherwise `a
 
 ### Possibly removed entries
 
-Leaving them in place needs no copy, but serves entries whose delete was acknowledged, and the failover without a boundary is now more frequent. The model's rule `REMOVALS_APPLY` shows that. The copy is paged and waits for disk space. If a block is unreadable, the entries from there on stay, since a trim would erase what a repair may restore.
+Leaving them in place needs no copy, but serves entries whose delete was acknowledged, and the failover without a boundary is now more frequent. The model's rule `REMOVALS_APPLY` shows that. The copy is paged and waits for disk space. If a block was unreadable, the entries from there on at first stayed, since a trim would erase what a repair may restore. The copy [now skips](salvage-served-deleted-entries.md) a corrupt block.
 
 ## The boundary
 

@@ -17,6 +17,9 @@ public interface BackupClient extends GemlogClient {
    */
   CompletableFuture<NamePage> listNames(int initialShard, @Nullable LogName afterName);
 
+  /** Returns what this client has seen of each shard, by shard. It sends no request. */
+  CompletableFuture<List<ShardHistory>> getShardHistories();
+
   /** Reads like {@link #readWithProperties}, but does not restart the log's TTL. */
   CompletableFuture<LogSlice> peekEntries(
       String log, long fromEntryNumber, int maxEntries, int maxBytes, boolean includeProperties);

@@ -619,6 +619,11 @@ final class DefaultClient implements BackupClient {
   }
 
   @Override
+  public CompletableFuture<List<ShardHistory>> getShardHistories() {
+    return CompletableFuture.supplyAsync(engine.router::listShardHistories, engine.loop::execute);
+  }
+
+  @Override
   public long getBootstrapId() {
     return engine.router.bootstrapId;
   }

@@ -47,7 +47,7 @@ final class ObservedHistory {
     }
   }
 
-  private HistoryMark getMark() {
+  HistoryMark getMark() {
     return new HistoryMark(branchId, epoch, sequence);
   }
 

@@ -69,6 +69,16 @@ final class Router {
     return getShardMap().getShardCount();
   }
 
+  List<ShardHistory> listShardHistories() {
+    List<ShardHistory> histories = new ArrayList<>();
+    for (int shard = 0; shard < getShardCount(); shard++) {
+      histories.add(
+          new ShardHistory(
+              openRoute(shard).history.getMark(), view.getShard(shard).recoveries().lineage()));
+    }
+    return histories;
+  }
+
   ShardMap getShardMap() {
     return routeTable.map;
   }

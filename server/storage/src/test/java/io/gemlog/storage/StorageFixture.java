@@ -183,7 +183,7 @@ public final class StorageFixture implements Storage.Listener {
     commitChange(operation.toChange(name, storage.openShard(0).getLogState(name), 7));
   }
 
-  private void commitChange(Change change) {
+  public void commitChange(Change change) {
     ShardStorage shard = storage.openShard(0);
     shard.appendRecord(new ShardRecord(1, shard.getLastSequence() + 1, null, change));
     shard.commitNextRecord();

@@ -2,6 +2,7 @@ package io.gemlog.backup;
 
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.NamePage;
+import io.gemlog.client.ShardHistory;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
@@ -55,15 +56,33 @@ public record BackupExport(
           shard ->
               new Snapshot.Shard(
                   shards[shard].logCount(), shards[shard].dataBytes(), unusedNumbers[shard]));
+      // The probes above have read every shard.
+      List<ShardHistory> histories = client.getShardHistories().join();
+      if (previous != null) {
+        checkSameHistory(previous, histories);
+      }
       Snapshot snapshot =
           new Snapshot(
               previous == null ? 1 : previous.number() + 1,
               cluster.clusterId(),
               client.getBootstrapId(),
               List.of(shards),
-              fetchRules());
+              fetchRules(),
+              histories.stream().map(ShardHistory::mark).toList());
       directory.commitSnapshot(snapshot);
       return snapshot;
+    }
+  }
+
+  /** The entries show a rollback only while the cluster retains those of the last export. */
+  private static void checkSameHistory(Snapshot previous, List<ShardHistory> histories)
+      throws IOException {
+    for (int shard = 0; shard < Math.min(previous.marks().size(), histories.size()); shard++) {
+      if (histories.get(shard).omitsMark(previous.marks().get(shard))) {
+        throw new IOException(
+            "the cluster has lost data: shard=%d was rolled back behind snapshot=%d; export to a new directory"
+                .formatted(shard, previous.number()));
+      }
     }
   }
 

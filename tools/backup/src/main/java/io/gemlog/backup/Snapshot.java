@@ -1,6 +1,7 @@
 package io.gemlog.backup;
 
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
@@ -14,12 +15,18 @@ import java.util.List;
  * @param bootstrapId that of the exported cluster, or 0 if the manifest is older than version 4
  * @param shards by the number of each initial shard in the exported cluster, with its descendants
  * @param rules the revocations and quotas
+ * @param marks how far the export has read each current shard, or none before version 4
  */
 public record Snapshot(
-    int number, String clusterId, long bootstrapId, List<Shard> shards, List<TenantRule> rules) {
+    int number,
+    String clusterId,
+    long bootstrapId,
+    List<Shard> shards,
+    List<TenantRule> rules,
+    List<HistoryMark> marks) {
   /**
    * Version 2 added {@link Shard#unusedLastEntryNumber}, 3 the rules and {@link
-   * LogState#createdAfter}, and 4 the bootstrap id.
+   * LogState#createdAfter}, and 4 the bootstrap id and the marks.
    */
   private static final int FORMAT_VERSION = 4;
 
@@ -70,7 +77,7 @@ public record Snapshot(
           output.writeVarLong(shard.logCount()).writeVarLong(shard.dataBytes());
           output.writeVarLong(shard.unusedLastEntryNumber());
         });
-    writer.writeList(rules, TenantRule::writeTo);
+    writer.writeList(rules, TenantRule::writeTo).writeList(marks, HistoryMark::writeTo);
   }
 
   static Snapshot readFrom(ByteReader reader) {
@@ -89,6 +96,7 @@ public record Snapshot(
                     input.readVarLong(),
                     input.readVarLong(),
                     version == 1 ? 0 : input.readVarLong())),
-        version >= 3 ? reader.readList(TenantRule::readFrom) : List.of());
+        version >= 3 ? reader.readList(TenantRule::readFrom) : List.of(),
+        version >= 4 ? reader.readList(HistoryMark::readFrom) : List.of());
   }
 }

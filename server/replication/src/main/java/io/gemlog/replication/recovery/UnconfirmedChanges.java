@@ -73,6 +73,9 @@ final class UnconfirmedChanges {
 
     private long nextEntryNumber;
 
+    /** Whether the last read has failed, so that the next one is of a single entry. */
+    private boolean probing;
+
     LogCopy(LogName name, List<LogChange> changes, Runnable onCopied) {
       this.name = name;
       this.changes = changes;
@@ -100,7 +103,12 @@ final class UnconfirmedChanges {
 
     void readPage() {
       if (nextEntryNumber < retainedEntryNumber) {
-        storage.readEntries(name, nextEntryNumber, retainedEntryNumber - 1, PAGE_BYTES, this);
+        storage.readEntries(
+            name,
+            nextEntryNumber,
+            probing ? nextEntryNumber : retainedEntryNumber - 1,
+            PAGE_BYTES,
+            this);
       } else {
         finishLog();
       }
@@ -121,12 +129,23 @@ final class UnconfirmedChanges {
         }
       }
       nextEntryNumber = Math.min(entries.getLast().number() + 1, retainedEntryNumber);
+      probing = false;
       readPage();
     }
 
-    /** A trim would remove the only copy of an entry that a repair may still restore. */
+    /**
+     * Gives up the entries of a corrupt block, since they and all later ones would otherwise stay
+     * in a log from which an acknowledged delete may have removed them.
+     */
     @Override
     public void onUnavailable(String reason) {
+      if (storage.getDamagedRanges().stream()
+          .anyMatch(damaged -> damaged.range().includesName(name))) {
+        nextEntryNumber += probing ? 1 : 0;
+        probing = true;
+        pageExecutor.execute(this::readPage);
+        return;
+      }
       LOGGER.warn(
           "The possibly removed entries from entryNumber={} stay in log={}: {}",
           nextEntryNumber,

@@ -6,6 +6,7 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.LostEntries;
 import io.gemlog.storage.ChunkId;
 import io.gemlog.storage.change.ChangeCursor;
 import io.gemlog.storage.change.EncodedChange;
@@ -51,9 +52,6 @@ public record RedundancyCheck(
     long lastSequence;
     long resetSequence;
 
-    /** The marker of a salvage would hide a gap that precedes it. */
-    boolean hasLostEntries;
-
     /** The highest first entry number that a trim or delete has set. */
     long trimEntryNumber = 1;
 
@@ -62,6 +60,14 @@ public record RedundancyCheck(
     }
 
     void applyChange(long sequence, LogChange change) {
+      if (change instanceof LogChange.Append append && append.marksLostEntries()) {
+        // The marker of a salvage would hide a gap that precedes it.
+        long firstLost = LostEntries.decodeEntry(append.toEntries().getFirst()).firstEntryNumber();
+        state =
+            firstLost == state.lastEntryNumber() + 1
+                ? state
+                : state.withEntryRange(firstLost, firstLost - 1);
+      }
       state = change.applyTo(state);
       lastSequence = sequence;
       switch (change) {
@@ -70,7 +76,7 @@ public record RedundancyCheck(
           trimEntryNumber = Math.max(trimEntryNumber, reset.state().firstEntryNumber());
         }
         case LogChange.Trim trim -> trimEntryNumber = trim.firstEntryNumber();
-        case LogChange.Append append -> hasLostEntries |= append.marksLostEntries();
+        case LogChange.Append _ -> {}
       }
     }
 
@@ -136,8 +142,7 @@ public record RedundancyCheck(
   private boolean matchesIndex(Replay replay, LogIndex index, ShardView view) {
     int slot = index.findSlot(fingerprints.apply(replay.name));
     LogState expected = index.getState(slot);
-    return !replay.hasLostEntries
-        && replay.lastSequence == index.getSequence(slot)
+    return replay.lastSequence == index.getSequence(slot)
         && replay.state.withoutProperties().equals(expected.withoutProperties())
         && replay.state.properties().equals(findProperties(replay.name, expected, view));
   }

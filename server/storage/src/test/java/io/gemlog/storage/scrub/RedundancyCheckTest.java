@@ -7,6 +7,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.LostEntries;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.ShardStorage.DamagedRange;
@@ -51,6 +52,10 @@ class RedundancyCheckTest {
     setProperty("unsummarized", "first"); // 14
     setProperty("unsummarized", "second"); // 15
     append("unsummarized"); // 16
+    append("salvaged"); // 17
+    append("salvaged"); // 18
+    fixture.commitChange(new LostEntries(3, 5).toChange(LogName.of("salvaged"))); // 19
+    append("salvaged"); // 20
     fixture.sync();
     fixture.stop();
     fixture.start();
@@ -59,12 +64,12 @@ class RedundancyCheckTest {
         StorageFixture.startQuery(
             callback ->
                 shard.readChanges(
-                    new ChangeRange(0, 16, null, null),
+                    new ChangeRange(0, 20, null, null),
                     1 << 20,
                     callback.withResultHandler(
                         page -> callback.onResult(changes.addAll(page.changes())))));
     fixture.waitUntil(copied::isDone);
-    assertThat(changes).hasSize(16);
+    assertThat(changes).hasSize(20);
     fixture.disk.flipBit(fixture.listFiles(DataDirectory.RUN_PREFIX).getFirst(), 0);
     fixture.waitUntil(() -> !shard.getDamagedRanges().isEmpty());
   }
@@ -75,7 +80,7 @@ class RedundancyCheckTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 6, 7, 8, 10, 11, 12, 14, 15, 16})
+  @ValueSource(longs = {1, 2, 3, 4, 6, 7, 8, 10, 11, 12, 14, 15, 16, 17, 18, 19, 20})
   void chunkIsNeededWhileAChangeIsMissing(long missingSequence) {
     assertThat(checkAfterRestoring(omitSequences(missingSequence))).isFalse();
   }

@@ -11,6 +11,7 @@ import io.gemlog.backup.Progress;
 import io.gemlog.backup.Snapshot;
 import io.gemlog.cli.ClusterExtension;
 import io.gemlog.cli.CommandResult;
+import io.gemlog.cli.DirectoryFiles;
 import io.gemlog.cli.RawConnection;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.ConflictException;
@@ -33,6 +34,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.Checksums;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
@@ -68,6 +70,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupCommandTest {
@@ -461,6 +464,41 @@ class BackupCommandTest {
       runBackup(source, "export").assertFailure(1, "entryNumber=3 of log=log", "new directory");
     }
     assertThat(verifyFiles().assertSuccess()).contains("snapshot=1 ");
+  }
+
+  @Test
+  @Timeout(300)
+  void exportRefusesARolledBackClusterThatHasTrimmedTheExportedNumbers() throws Exception {
+    client.append("log", encode("a")).join();
+    source.stop();
+    for (LocalNode node : source.getNodes()) {
+      DirectoryFiles.createArchive(node.getDataDirectory(), directory.resolve(node + ".zip"));
+    }
+    source.start();
+    connect(source).append("log", encode("b")).join();
+    runBackup(source, "export").assertSuccess();
+    source.kill();
+    source.start();
+    runBackup(source, "export").assertSuccess();
+    source.kill();
+    for (LocalNode node : source.getNodes()) {
+      Directories.deleteTree(node.getDataDirectory());
+      DirectoryFiles.extractArchive(directory.resolve(node + ".zip"), node.getDataDirectory());
+    }
+    source.startNodes(source.getNodes());
+    try (AdminClient admin = source.connectAdmin(ClusterExtension.TIMEOUT)) {
+      for (int shard = 0; shard < 2; shard++) {
+        while (!admin.getView().join().getShard(shard).hasFenceState(Fence.State.UNCONFIRMED)) {
+          Thread.sleep(100);
+        }
+        admin.reopen(shard).join();
+      }
+    }
+    BackupClient rolledBack = connect(source);
+    rolledBack.appendBatch("log", List.of(encode("other"), encode("c"))).join();
+    rolledBack.trim("log", 3).join();
+
+    runBackup(source, "export").assertFailure(1, "was rolled back", "new directory");
   }
 
   private void recreateSource() throws IOException {
