@@ -49,6 +49,7 @@ final class ClientEngine implements ServerConnection.Listener {
   private final ViewFollower follower;
   private final Coalescer coalescer;
   private final Alarm tickAlarm;
+  private @Nullable ServerConnection latestReadyConnection;
   private long tickCount;
   private boolean stalled;
   private @Nullable String closeMessage;
@@ -70,6 +71,13 @@ final class ClientEngine implements ServerConnection.Listener {
   /** Returns the id of the cluster that has answered. Only the loop may call this. */
   String getClusterId() {
     return pool.getClusterId();
+  }
+
+  /** Only the loop may call this. */
+  long estimateClockMillis() {
+    return latestReadyConnection == null
+        ? loop.getClockMillis()
+        : latestReadyConnection.estimateClockMillis();
   }
 
   private void startRequest(Request request) {
@@ -127,6 +135,7 @@ final class ClientEngine implements ServerConnection.Listener {
 
   @Override
   public void onReady(ServerConnection connection) {
+    latestReadyConnection = connection;
     if (rulesIndexListener != null) {
       connection.send(new RulesIndex(0));
     }

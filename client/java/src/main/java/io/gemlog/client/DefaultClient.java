@@ -298,6 +298,11 @@ final class DefaultClient implements BackupClient {
   }
 
   @Override
+  public long estimateClockMillis() {
+    return engine.estimateClockMillis();
+  }
+
+  @Override
   public GemlogClient withWriteId(
       String log, WriteId id, Class<? extends WriteOperation> completingType) {
     var call = new RelayedCall(LogName.of(log), id, completingType);

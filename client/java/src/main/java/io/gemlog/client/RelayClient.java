@@ -13,6 +13,12 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface RelayClient {
   /**
+   * Returns the cluster's clock, by which writers date their ids. Only the client's loop may call
+   * it.
+   */
+  long estimateClockMillis();
+
+  /**
    * Returns a view whose writes fail with {@link RejectedException.Reason#FORBIDDEN} if {@code
    * token} has expired or is revoked when the primary decides them.
    */

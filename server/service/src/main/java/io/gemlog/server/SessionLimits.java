@@ -62,11 +62,9 @@ final class SessionLimits {
     long requestId = write.requestId();
     long horizonMillis = pendingSessions.getHorizonMillis();
     long acceptedMillis = sessionClock.getMillis();
-    long futureMillis = acceptedMillis + services.settings.deduplicationHorizonMillis();
+
     if (write.createdMillis() < horizonMillis
-        || (write.createdMillis() > futureMillis
-            && pendingSessions.countOtherSessionsAfter(clientId, futureMillis)
-                >= MAX_FUTURE_SESSIONS)) {
+        || (write.createdMillis() > getFutureMillis() && !admitsFutureSession(clientId))) {
       return new Refusal(
           requestId,
           RefusalCode.EXPIRED,
@@ -74,6 +72,16 @@ final class SessionLimits {
           "createdMillis=" + write.createdMillis() + " is outside the deduplication horizon");
     }
     return null;
+  }
+
+  /** Returns whether the session of {@code clientId} may have a date far in the future. */
+  boolean admitsFutureSession(long clientId) {
+    return pendingSessions.countOtherSessionsAfter(clientId, getFutureMillis())
+        < MAX_FUTURE_SESSIONS;
+  }
+
+  private long getFutureMillis() {
+    return sessionClock.getMillis() + services.settings.deduplicationHorizonMillis();
   }
 
   void advanceClock(long nowNanos) {

@@ -52,10 +52,17 @@ final class WriteIdRules {
     // A session with an attempt of this call has lost no later one, whatever the call's date.
     return lastAttemptNumber < id.callNumber()
             && (id.createdMillis() < pendingSessions.getHorizonMillis()
-                || id.createdMillis() > clockMillis + MAX_LEAD_MILLIS)
+                || isTooFarAhead(id, clockMillis))
         ? "createdMillis=%d of the write id is outside the deduplication horizon"
             .formatted(id.createdMillis())
         : null;
+  }
+
+  /** Only a session with its date excludes an unanswered attempt that a wrong clock has dated. */
+  private boolean isTooFarAhead(WriteId id, long clockMillis) {
+    return id.createdMillis() > clockMillis + MAX_LEAD_MILLIS
+        && !(id.role() == WriteId.Role.RESOLUTION
+            && sessionLimits.admitsFutureSession(id.writerId()));
   }
 
   private @Nullable Outcome findCompletion(WriteId id) {

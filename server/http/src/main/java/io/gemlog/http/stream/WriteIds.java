@@ -45,7 +45,7 @@ public final class WriteIds {
       Exchange exchange,
       String log,
       Class<? extends WriteOperation> completingType) {
-    WriteId id = findWriteId(exchange, log);
+    WriteId id = findWriteId(client, exchange, log);
     GemlogClient authorized = exchange.bindToken(client);
     try {
       return id == null ? authorized : authorized.withWriteId(log, id, completingType);
@@ -64,7 +64,7 @@ public final class WriteIds {
       // A retry would supersede the running copy.
       new ProgressReporter(client, exchange, log).scheduleReport();
     }
-    WriteId id = findWriteId(exchange, log);
+    WriteId id = findWriteId(client, exchange, log);
     if (id == null || id.attemptNumber() == id.callNumber()) {
       write.run();
     } else if (exchange.findHeader(WRITE_ID) == null) {
@@ -88,7 +88,7 @@ public final class WriteIds {
     }
   }
 
-  /** The date of a derived id is this server's, whose clock may be wrong. */
+  /** The date of a derived id is an estimate, which may be outdated. */
   private static CompletableFuture<Optional<Long>> resolveWithShardClock(
       GemlogClient client, String log, WriteId id) {
     return client
@@ -100,10 +100,10 @@ public final class WriteIds {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static @Nullable WriteId findWriteId(Exchange exchange, String log) {
+  private static @Nullable WriteId findWriteId(GemlogClient client, Exchange exchange, String log) {
     String header = exchange.findHeader(WRITE_ID);
     if (header == null) {
-      return deriveRegistrationId(exchange, log);
+      return deriveRegistrationId(client, exchange, log);
     }
     Matcher fields = HEADER.matcher(header);
     if (!fields.matches()) {
@@ -122,7 +122,8 @@ public final class WriteIds {
    * The browser clients before 0.4.0 send no id, but each attempt to register has a higher epoch.
    * It does not show whether an earlier one is unanswered, so each is resolved.
    */
-  private static @Nullable WriteId deriveRegistrationId(Exchange exchange, String log) {
+  private static @Nullable WriteId deriveRegistrationId(
+      GemlogClient client, Exchange exchange, String log) {
     if (!exchange.isOnWebSocket()
         || !"0".equals(exchange.findHeader(StreamHeaders.PRODUCER_SEQUENCE))) {
       return null;
@@ -139,7 +140,7 @@ public final class WriteIds {
         computeWriterId(exchange, producerId + ":" + log),
         callNumber,
         callNumber + 1,
-        System.currentTimeMillis(),
+        client.estimateClockMillis(),
         WriteId.Role.COMPLETION);
   }
 

@@ -98,6 +98,18 @@ final class WriteIdScenarioTest extends ShardScenario {
   }
 
   @Test
+  void resolvesAttemptThatIsDatedFarAhead() {
+    long futureMillis = startMillis + ofMinutes(60).toMillis();
+    assertThat(resolveCall(LOG, createId(2, 3).withCreatedMillis(futureMillis))).isEmpty();
+    awaitResult(deleteLog(createId(2, 3).withCreatedMillis(futureMillis)));
+    append("b");
+
+    assertFails(
+        deleteLog(createId(1, 1).withCreatedMillis(futureMillis)), StaleWriteIdException.class);
+    assertLogExists();
+  }
+
+  @Test
   void continuesCallThatOutlastsHorizon() {
     GemlogClient relay = gateway.withWriteId(LOG, createId(1, 1), WriteOperation.Delete.class);
     for (int minute = 0; minute < 5; minute++) {
