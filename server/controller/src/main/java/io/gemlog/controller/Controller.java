@@ -399,7 +399,7 @@ public final class Controller implements Node {
         return;
       }
       peer = hello;
-      connection.send(createHello(context).withBootstrapId(getBootstrapId()));
+      connection.send(createHello(context).withBootstrapId(getBootstrapId()).toResponse(hello));
 
       if (hello.role() == Role.SERVER) {
         serverIdsByConnection.put(connection, (int) hello.id());

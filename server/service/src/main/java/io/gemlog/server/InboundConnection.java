@@ -86,7 +86,7 @@ final class InboundConnection implements ConnectionHandler {
     } else if (mayHaveForeignCursors(hello)) {
       refuseConnection("the client sets no clusterId, and " + ClusterMetadata.CURSOR_RESET_ADVICE);
     } else if (hello.role() != SessionMessage.Role.SERVER) {
-      connection.send(server.createHello());
+      connection.send(server.createHello().toResponse(hello));
       ClientSession session = new ClientSession(server, connection, hello.id());
       delegate =
           hello.protocolVersion() < 3 && server.routesToSiblings()

@@ -164,6 +164,8 @@ final class ReadQuery extends Query<List<Entry>> {
         state.firstEntryNumber() > request.range().fromEntryNumber()
             && state.exists()
             && !sealed
+            // An earlier client would take such a position for an empty result.
+            && session.getProtocolVersion() >= 4
             && request.range().hasOtherBounds()
             && LogStart.of(state) != LogStart.START;
     selectEntries(EntryRange.ofRetained(state));

@@ -57,6 +57,15 @@ public sealed interface SessionMessage extends Message {
       this(protocolVersion, clusterId, role, id, incarnation, clockMillis, token, null);
     }
 
+    /** A client from version 3 refuses a node of another version, so it is greeted in its own. */
+    public Hello toResponse(Hello request) {
+      int version =
+          request.role == Role.CLIENT && request.protocolVersion >= 3
+              ? Math.min(protocolVersion, request.protocolVersion)
+              : protocolVersion;
+      return new Hello(version, clusterId, role, id, incarnation, clockMillis, token, history);
+    }
+
     public Hello withHistory(ServerHistory newHistory) {
       return new Hello(
           protocolVersion, clusterId, role, id, incarnation, clockMillis, token, newHistory);
