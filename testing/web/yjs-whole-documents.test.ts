@@ -235,6 +235,27 @@ test("a wrong snapshot that is the only base is reported, and not confirmed", as
   await expect(reader.provider.compact()).rejects.toMatchObject(INCOMPLETE);
 });
 
+test("a partial document that release 0.3.0 has confirmed stays offline", async () => {
+  const { provider, client, doc } = await saveTexts("partial", "one ");
+  const stateVector = Y.encodeStateVector(doc);
+  doc.getText().insert(4, "two");
+  await provider.flush();
+  const partial = new Y.Doc();
+  Y.applyUpdate(partial, Y.encodeStateAsUpdate(doc, stateVector));
+  await client.putSnapshot("partial", 2, await encodeSnapshot(partial), {
+    confirm: true,
+  });
+  await client.trim("partial", 3);
+
+  const reader = await loadEditor(openLegacyClient(), "partial");
+
+  expect(reader.provider).toMatchObject({
+    saveState: "offline",
+    error: INCOMPLETE,
+  });
+  await expect(reader.provider.compact()).rejects.toMatchObject(INCOMPLETE);
+});
+
 test("updates without their predecessor are reported", async () => {
   const author = new Y.Doc();
   author.getText().insert(0, "lost ");

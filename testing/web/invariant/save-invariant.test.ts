@@ -17,11 +17,16 @@ import {
 } from "./steps.js";
 import { SwitchedNetwork } from "./switched-network.js";
 
-const [FIRST_SEED, LAST_SEED = FIRST_SEED] = (
-  process.env.GEMLOG_YJS_SEEDS ?? "1-4"
-)
-  .split("-")
-  .map(Number);
+/** Each of the default seeds finds another bug of release 0.3.0. See journal/yjs-save-invariant.md. */
+const SEEDS = (process.env.GEMLOG_YJS_SEEDS ?? "7,10,13,14,17,25")
+  .split(",")
+  .flatMap((range) => {
+    const [first, last = first] = range.split("-").map(Number);
+    return Array.from(
+      { length: last - first + 1 },
+      (_, index) => first + index,
+    );
+  });
 const STEP_COUNT = 40;
 
 let browser: ClientBrowser;
@@ -79,12 +84,7 @@ function drawSteps(random: prng.PRNG): [string, Step][] {
   return [...steps, ["settleTabs", BASIC_STEPS.settleTabs[1]]];
 }
 
-test.each(
-  Array.from(
-    { length: LAST_SEED - FIRST_SEED + 1 },
-    (_, index) => FIRST_SEED + index,
-  ),
-)(
+test.each(SEEDS)(
   "saved means saved, and a reload has the rest, with seed=%d",
   async (seed) => {
     const random = prng.create(seed);

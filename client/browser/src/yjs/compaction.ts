@@ -32,7 +32,7 @@ export async function confirmSnapshot(context: Context): Promise<number> {
 
 async function checkWhole(
   context: Context,
-  { stored, snapshot, trust }: ReadStart,
+  { stored, trust }: ReadStart,
 ): Promise<void> {
   const { client, log, binding, signal } = context;
   if (trust === "proved") {
@@ -44,7 +44,7 @@ async function checkWhole(
       `log=${log} may lack content before its first retained entry: check the document, and copy it to a new log`,
     );
   }
-  if (snapshot?.confirmed ? stored.hasNewGap() : stored.hasPendingUpdates()) {
+  if (stored.hasPendingUpdates()) {
     throw createGapError(log);
   }
   const latest = await client.getSnapshot(log, { ...binding, signal });

@@ -114,7 +114,9 @@ export async function readTrustedContent(context: Context): Promise<ReadStart> {
 
 /** Returns whether an entry depends on content that an unproved start should have had. */
 export function lacksContent({ stored, trust }: ReadStart): boolean {
-  return trust !== "proved" && stored.hasNewGap();
+  return trust === "unchecked"
+    ? stored.hasNewGap()
+    : trust !== "proved" && stored.hasPendingUpdates();
 }
 
 export function createGapError(log: string): Error {

@@ -52,7 +52,10 @@ export async function selectLatestStart(
     return createLogStart(doc);
   }
   const start = await loadSnapshot(context, snapshot);
-  return start instanceof Error || lacksDeletedContent(start, doc)
+  // Only the listing tells whether a confirmed snapshot's gap was in the log, or is a trim's.
+  return start instanceof Error ||
+    lacksDeletedContent(start, doc) ||
+    (snapshot.confirmed && start.stored.hasPendingUpdates())
     ? undefined
     : { ...start, trust: snapshot.confirmed ? "proved" : "unchecked" };
 }
