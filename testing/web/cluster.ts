@@ -7,7 +7,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const GEMLOG = fileURLToPath(new URL("../../gemlog", import.meta.url));
+/** TESTED_COMMAND selects another build, such as a release's bin/gemlog. */
+const GEMLOG =
+  process.env.TESTED_COMMAND ??
+  fileURLToPath(new URL("../../gemlog", import.meta.url));
 
 const PRINTED_LOG_LINES = 40;
 
