@@ -132,9 +132,15 @@ final class ForkWrite {
   /** Passes the first entries from {@code fromNumber} on, or none at the fork's end. */
   private void readPage(
       ForkPlan plan, long fromNumber, int maxEntries, Consumer<List<Entry>> next) {
-    if (future.isDone()) {
-      return;
+    if (!future.isDone()) {
+      continueAfter(
+          request.pageAdmission().get(),
+          admitted -> readAdmittedPage(plan, fromNumber, maxEntries, next));
     }
+  }
+
+  private void readAdmittedPage(
+      ForkPlan plan, long fromNumber, int maxEntries, Consumer<List<Entry>> next) {
     if (fromNumber > plan.endNumber) {
       next.accept(List.of());
       return;

@@ -9,6 +9,7 @@ import io.gemlog.http.operations.TenantApi;
 import io.gemlog.http.presence.PresenceMemory;
 import io.gemlog.http.stream.ReaderLimit;
 import io.gemlog.http.stream.StreamApi;
+import io.gemlog.http.stream.write.ForkScheduler;
 import io.gemlog.http.transport.Drain;
 import io.gemlog.http.transport.HttpListener;
 import io.gemlog.http.transport.HttpSettings;
@@ -77,6 +78,7 @@ public final class HttpGateway {
             .createRoutes());
     ReaderLimit readerLimit = new ReaderLimit(settings);
     PresenceMemory presenceMemory = new PresenceMemory(settings);
+    ForkScheduler forkScheduler = new ForkScheduler(settings);
     HttpListener listener =
         new HttpListener(
             settings,
@@ -94,6 +96,7 @@ public final class HttpGateway {
                           settings,
                           readerLimit,
                           presenceMemory,
+                          forkScheduler,
                           memory)
                       .createRoutes());
               return routes;

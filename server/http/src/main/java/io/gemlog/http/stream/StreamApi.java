@@ -22,6 +22,7 @@ import io.gemlog.http.stream.read.ReadCursor;
 import io.gemlog.http.stream.read.ReadPacer;
 import io.gemlog.http.stream.write.AppendRequest;
 import io.gemlog.http.stream.write.CreateRequest;
+import io.gemlog.http.stream.write.ForkScheduler;
 import io.gemlog.http.stream.write.ForkSource;
 import io.gemlog.http.stream.write.RemoveRequest;
 import io.gemlog.http.stream.write.RetentionHeaders;
@@ -86,7 +87,7 @@ public final class StreamApi {
   private final FeedApi feed;
   private final PageFetcher listedPages;
   private final ReadPacer readPacer;
-  private final PageMemory memory;
+  private final ForkScheduler forkScheduler;
   private final GemlogClient bulkClient;
   private final long longPollTimeoutNanos;
   private final long sseLifetimeNanos;
@@ -106,10 +107,11 @@ public final class StreamApi {
       Settings settings,
       ReaderLimit readerLimit,
       PresenceMemory presenceMemory,
+      ForkScheduler forkScheduler,
       PageMemory memory) {
     this.client = client;
     this.bulkClient = bulkClient;
-    this.memory = memory;
+    this.forkScheduler = forkScheduler;
     this.operationTimeoutNanos = settings.get(HttpSettings.OPERATION_TIMEOUT);
     this.producerClient =
         client.withTimeout(
@@ -254,7 +256,8 @@ public final class StreamApi {
   private void resolveSource(Exchange exchange, String log) {
     ForkSource.resolveSource(
         bindClient(bulkClient, exchange, log, WriteOperation.Fork.class),
-        memory,
+        forkScheduler,
+        loop,
         exchange,
         source -> createLog(exchange, log, source));
   }

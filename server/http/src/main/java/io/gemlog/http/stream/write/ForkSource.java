@@ -13,10 +13,11 @@ import io.gemlog.http.stream.StreamHeaders;
 import io.gemlog.http.stream.format.ContentType;
 import io.gemlog.http.transport.Exchange;
 import io.gemlog.http.transport.HttpError;
-import io.gemlog.http.transport.PageMemory;
 import io.gemlog.http.transport.PercentEncoding;
+import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogProperties;
@@ -27,16 +28,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The log and the position that the Stream-Fork headers of a PUT select. Owned by the loop. */
 public final class ForkSource {
-  /** A page of the copy, as it was read, as a batch and in a frame. */
-  private static final int COPY_BYTES = 3 << 20;
-
   private final GemlogClient client;
-  private final PageMemory memory;
+  private final ForkScheduler scheduler;
+  private final Executor loop;
   private final Exchange exchange;
   private final String log;
   private final @Nullable LogCursor offset;
@@ -52,9 +52,11 @@ public final class ForkSource {
   /** Why only a fork that is already complete can satisfy the request, or null. */
   private @Nullable HttpError absence;
 
-  private ForkSource(GemlogClient client, PageMemory memory, Exchange exchange, String path) {
+  private ForkSource(
+      GemlogClient client, ForkScheduler scheduler, Executor loop, Exchange exchange, String path) {
     this.client = client;
-    this.memory = memory;
+    this.scheduler = scheduler;
+    this.loop = loop;
     this.exchange = exchange;
     this.log = parsePath(path);
     exchange.getAuthorization().checkLog(Operation.READ, log);
@@ -69,12 +71,13 @@ public final class ForkSource {
   /** Passes the source of a PUT to {@code action}, or null if the request is no fork. */
   public static void resolveSource(
       GemlogClient client,
-      PageMemory memory,
+      ForkScheduler scheduler,
+      Executor loop,
       Exchange exchange,
       Consumer<@Nullable ForkSource> action) {
     String path = exchange.findHeader(StreamHeaders.FORKED_FROM);
     if (path != null) {
-      ForkSource source = new ForkSource(client, memory, exchange, path);
+      ForkSource source = new ForkSource(client, scheduler, loop, exchange, path);
       exchange.await(
           client.readWithProperties(source.log, 1, 0, 1, PropertySummary.KEYS),
           slice -> {
@@ -186,21 +189,18 @@ public final class ForkSource {
     if (absence != null) {
       throw absence;
     }
-    CompletableFuture<Long> reservation = new CompletableFuture<>();
-    if (memory.tryReserve(COPY_BYTES)) {
-      reservation.complete((long) COPY_BYTES);
-    } else {
-      memory.reserveInTurn(COPY_BYTES, exchange::isConnected, reservation::complete);
-    }
-    return reservation
+    long addedBytes = getContentType().isJson() ? 0 : Math.min(subOffset, Limits.MAX_BATCH_BYTES);
+    var lease = scheduler.new Lease(loop, addedBytes + EntryBatch.of(entries).encoded().length);
+    return lease
+        .awaitPermit()
         .thenCompose(
-            bytes -> {
-              if (bytes == 0) {
+            _ -> {
+              if (!exchange.isConnected()) {
                 throw HttpError.ofUnavailable("the client disconnected before the fork");
               }
-              return copyEntries(target, writerEpoch, entries, properties)
-                  .whenComplete((_, _) -> memory.releaseReservation(bytes));
+              return copyEntries(target, writerEpoch, entries, properties, lease);
             })
+        .whenComplete((_, _) -> lease.close())
         .thenCompose(
             created ->
                 exchange.getAuthorization().permitsLog(Operation.MANAGE, log)
@@ -211,7 +211,11 @@ public final class ForkSource {
   }
 
   private CompletableFuture<Acknowledgment> copyEntries(
-      String target, long writerEpoch, List<byte[]> entries, LogProperties properties) {
+      String target,
+      long writerEpoch,
+      List<byte[]> entries,
+      LogProperties properties,
+      ForkScheduler.Lease lease) {
     boolean json = getContentType().isJson();
     LogCursor at = LogCursor.of(endNumber + (json ? subOffset : 0), identity);
     CompletableFuture<LogCursor> verification =
@@ -230,7 +234,8 @@ public final class ForkSource {
             added ->
                 client
                     .withWriterEpoch(writerEpoch)
-                    .fork(new ForkRequest(log, target, at, added, properties)));
+                    .fork(
+                        new ForkRequest(log, target, at, added, properties, lease::awaitNextStep)));
   }
 
   /** If a trim has removed that entry, the fork then fails at the position before it. */
