@@ -368,6 +368,11 @@ paths:
       responses:
         "200":
           description: The snapshots, without their bytes.
+          headers:
+            Gemlog-First-Retained: { $ref: "#/components/headers/EntryNumber" }
+            Gemlog-Log-Start:
+              description: Whether the first retained entry is the first of the content. See snapshots.md.
+              schema: { type: string, enum: [start, trimmed, unknown] }
           content:
             application/json:
               schema:

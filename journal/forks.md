@@ -15,9 +15,9 @@ The target hashes to another shard than the source.
 
 `ForkWrite` in the client does the copy with ordinary reads, so the servers have no new task, and flow control, quotas and failover apply as they are. The primary hides a log with `gemlog-staged` in `SealedLogs.getLogState`, which reads, listings, subscriptions and the change feed share.
 
-The property's value is a CRC-32C of the entries so far, and each page is conditional on it. So the staging has no owner: a repeated or concurrent call that copies the same entries continues it, and any other call conflicts. With a random owner, a retry after a crashed HTTP server would have to wait for a lease, or start again with used numbers.
+The property's value [identifies the source and the last copied entry](content-identified-by-crc.md), and each page is conditional on it. So the staging has no owner: a repeated or concurrent call that copies the same entries continues it, and any other call conflicts. With a random owner, a retry after a crashed HTTP server would have to wait for a lease, or start again with used numbers.
 
-A staged log does not block other writers, because a client that disappears would then lock the name. A write that would create the name deletes the staged log first. Its numbers stay used: no client has seen them, but the storage relies on the numbers of a name never decreasing.
+A staged log does not block other writers, because a client that disappears would then lock the name. [A write that creates the name](unfinished-forks.md) discards it. Its numbers stay used: no client has seen them, but the storage relies on the numbers of a name never decreasing.
 
 ## Numbers
 
@@ -27,7 +27,7 @@ The protocol requires the source's offsets, and Gemlog never reuses a name's num
 
 The suite expects 410 for a deleted source while it has forks, and its release after the last one. A copy needs none of this, so it is only a reservation of the name, in the HTTP layer (`ForkLinks`).
 
-A reference count would need a transaction across shards, and a lost decrement would reserve a name forever. Instead the source lists its 16 latest forks, and each fork names its source. A link counts only if both sides have it, and it is verified whenever the reserved name is requested. A stale link therefore reserves nothing, and an expired fork needs no cleanup. A delete of a log without links is still one write, conditional on the absence of `gemlog-fork-linked`.
+A reference count would need a transaction across shards, and a lost decrement would reserve a name forever. Instead the source [lists its forks](fork-reservations.md), and each fork names its source. A link counts only if both sides have it, and it is verified whenever the reserved name is requested. A stale link therefore reserves nothing, and an expired fork needs no cleanup. A delete of a log without links is still one write, conditional on the absence of `gemlog-fork-linked`.
 
 ## Checks
 

@@ -58,16 +58,6 @@ public enum LogStart {
     return state.withProperties(state.properties().merge(toProperty()));
   }
 
-  /**
-   * Returns whether {@link #TRIMMED} needs a record of its own before a trim without properties.
-   * Another log is unknown until a trim repeats its properties, and no snapshot depends on that.
-   */
-  public static boolean mustPrecedeShortTrim(LogState state) {
-    return of(state) != TRIMMED
-        && (state.properties().getValueBytes(KEY) > 0
-            || new SnapshotCatalog(state.properties()).isSnapshotted());
-  }
-
   public static LogProperties omitKey(LogProperties properties) {
     return properties.getValueBytes(KEY) == 0 ? properties : properties.merge(REMOVAL);
   }

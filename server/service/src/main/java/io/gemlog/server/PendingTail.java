@@ -162,7 +162,7 @@ final class PendingTail {
   /** The record of {@code change}, from {@code previous} to {@code state}, must be the next. */
   void recordChange(LogChange change, LogState previous, LogState state, boolean resetTtl) {
     LogName name = change.name();
-    if (change instanceof LogChange.Trim && LogStart.mustPrecedeShortTrim(previous)) {
+    if (change instanceof LogChange.Trim && LogStart.of(previous) != LogStart.TRIMMED) {
       // A short trim has no properties. If only this record commits, no snapshot is endangered.
       var mark = new WriteOperation.Append(EntryBatch.EMPTY, LogStart.TRIMMED.toProperty());
       primary.appendRecord(null, createChange(mark, name, previous));

@@ -70,7 +70,6 @@ final class LogStartScenarioTest extends ShardScenario {
   @Test
   void trimThatDoesNotRepeatLongPropertiesIsRecorded() {
     updateProperty("long", "x".repeat(2000));
-    putSnapshot(LOG, 1);
     awaitResult(client.trim(LOG, 2));
     forEachSoleMember(() -> assertThat(readStart(LOG)).isEqualTo(LogStart.TRIMMED));
   }

@@ -59,7 +59,7 @@ final class PropertiesScenarioTest extends ShardScenario {
     runFor(Duration.ofSeconds(3));
 
     assertThat(records.getSent())
-        .hasSize(2_000)
+        .hasSize(2_001) // One more records that the log is trimmed.
         .allMatch(sent -> ByteWriter.encode(sent.record()::writeTo).length < 100);
     assertThat(primary.getDisk().getUsedBytes() - usedBytes).isLessThan(2 << 20);
   }

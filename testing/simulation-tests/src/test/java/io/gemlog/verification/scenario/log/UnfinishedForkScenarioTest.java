@@ -1,6 +1,5 @@
 package io.gemlog.verification.scenario.log;
 
-import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.ForkProperties;
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogIdentity;
 import io.gemlog.protocol.LogProperties;
@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forks of the entries "a" to "d" that take one write for each, and lose their last one. */
 final class UnfinishedForkScenarioTest extends ShardScenario {
@@ -114,12 +115,30 @@ final class UnfinishedForkScenarioTest extends ShardScenario {
 
   @Test
   void expiredCopyIsNoDelete() {
+    var writes = messages.select(Write.class);
     interruptFork();
-    runFor(ofHours(27));
+    // The condition of the lost write reaches the staged log, whose TTL is a day.
+    WriteCondition staged = writes.getSent().getLast().condition();
+    awaitResult(
+        client.appendBatchIf(
+            FORK,
+            staged,
+            List.of(),
+            LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "1"))));
+    runFor(ofSeconds(5));
     assertThat(wasLogged("Deleting the expired log")).isTrue();
     assertThat(awaitResult(client.getState(FORK))).isEqualTo(LogState.NEVER_WRITTEN);
     failOver(backup1);
     assertWriterCreatesLog();
+  }
+
+  @Test
+  @ExpectedToFail("A name never reuses the entry numbers of a discarded copy")
+  void deletedCopyCanBeRepeated() {
+    interruptFork();
+    awaitResult(client.delete(FORK));
+    awaitResult(forker.fork(LOG, FORK));
+    assertThat(readFork()).containsExactly("a", "b", "c", "d");
   }
 
   private void assertWriterCreatesLog() {

@@ -1,0 +1,122 @@
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { Cluster } from "./cluster.js";
+
+let cluster: Cluster;
+let url: string;
+let owner: string;
+
+beforeAll(async () => {
+  vi.stubEnv("NODE_TLS_REJECT_UNAUTHORIZED", "0"); // The cluster has a CA of its own.
+  cluster = await Cluster.start({}, "--secure");
+  url = (await cluster.getServers())[0]!.httpUrl;
+  owner = await cluster.createToken("ada", "read,append,manage", "--prefix=");
+});
+
+afterAll(() => cluster?.remove());
+
+interface Options {
+  token?: string;
+  source?: string;
+  body?: string;
+}
+
+function sendRequest(
+  method: string,
+  path: string,
+  { token = owner, source, body }: Options = {},
+) {
+  return fetch(`${url}/v1/${path}`, {
+    method,
+    body,
+    headers: {
+      authorization: `Bearer ${token}`,
+      "content-type": "application/octet-stream",
+      ...(source && { "stream-forked-from": `/v1/stream/${source}` }),
+    },
+  });
+}
+
+const fetchStatus = async (method: string, log: string, options?: Options) =>
+  (await sendRequest(method, `stream/${log}`, options)).status;
+
+test("a source stays reserved until the last of many forks is deleted", async () => {
+  const source = "many/source";
+  const forks = Array.from(
+    { length: 40 },
+    (_, n) => `many/${"x".repeat(80)}${n}`,
+  );
+  await fetchStatus("PUT", source, { body: "a" });
+  expect(await fetchStatus("PUT", forks[0]!, { source })).toBe(201);
+  await Promise.all(
+    forks.slice(1).map((fork) => fetchStatus("PUT", fork, { source })),
+  );
+  expect(await fetchStatus("DELETE", source)).toBe(204);
+  expect(await fetchStatus("GET", source)).toBe(410);
+
+  for (const fork of forks.slice(1)) {
+    await fetchStatus("DELETE", fork);
+  }
+  expect(await fetchStatus("PUT", source)).toBe(409);
+  expect(
+    await fetchStatus("POST", `${source}?absent=empty`, { body: "b" }),
+  ).toBe(409);
+  await fetchStatus("DELETE", forks[0]!);
+  expect(
+    await fetchStatus("POST", `${source}?absent=empty`, { body: "b" }),
+  ).toBe(204);
+});
+
+test("a fork without manage on its source does not write to it", async () => {
+  const source = "read/source";
+  const token = await cluster.createToken(
+    "bob",
+    "read,append",
+    "--prefix=read/",
+  );
+  await fetchStatus("PUT", source, { body: "a" });
+  expect(await fetchStatus("PUT", "read/fork", { source, token })).toBe(201);
+  await fetchStatus("DELETE", source);
+  expect(await fetchStatus("GET", source)).toBe(404);
+});
+
+test("a complete fork can be repeated after its source is deleted", async () => {
+  const source = "repeat/source";
+  await fetchStatus("PUT", source, { body: "a" });
+  await fetchStatus("PUT", "repeat/fork", { source });
+  await fetchStatus("DELETE", source);
+  expect(await fetchStatus("PUT", "repeat/fork", { source })).toBe(200);
+  expect(await fetchStatus("PUT", "repeat/other", { source })).toBe(409);
+});
+
+test("an awareness log is created only by a write that succeeds, with its TTL", async () => {
+  const token = await cluster.createToken("eve", "read,append", "--log=doc");
+  await fetchStatus("PUT", "doc");
+  expect(await fetchStatus("POST", "doc?awareness=a", { token })).toBe(400);
+  expect(await fetchStatus("HEAD", "doc?awareness=a")).toBe(404);
+
+  expect(
+    await fetchStatus("POST", "doc?awareness=a", { token, body: "x" }),
+  ).toBe(204);
+  expect(await fetchStatus("PUT", "doc?awareness=b", { token })).toBe(201);
+  for (const name of ["a", "b"]) {
+    const { headers } = await sendRequest(
+      "HEAD",
+      `stream/doc?awareness=${name}`,
+    );
+    expect(headers.get("stream-ttl")).toBe("3600");
+  }
+});
+
+test("the listing of snapshots tells a trim from a recreation", async () => {
+  const readStart = async (log: string) =>
+    (await sendRequest("GET", `snapshots/${log}`)).headers.get(
+      "gemlog-log-start",
+    );
+  await fetchStatus("PUT", "start/log", { body: "a" });
+  await fetchStatus("DELETE", "start/log");
+  await fetchStatus("PUT", "start/log", { body: "b" });
+  await fetchStatus("PUT", "start/fork", { source: "start/log" });
+  expect(await readStart("start/fork")).toBe("start");
+  await sendRequest("POST", "trim/start/fork?before=3");
+  expect(await readStart("start/fork")).toBe("trimmed");
+});
