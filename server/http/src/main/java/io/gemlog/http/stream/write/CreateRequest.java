@@ -265,11 +265,13 @@ public final class CreateRequest extends WriteRequest {
       return true;
     }
     exchange.await(
-        markClient.appendBatchIf(
-            log,
-            precondition.createCondition(WriteCondition.Existence.PRESENT, LogProperties.EMPTY),
-            List.of(),
-            mark),
+        exchange
+            .bindToken(markClient)
+            .appendBatchIf(
+                log,
+                precondition.createCondition(WriteCondition.Existence.PRESENT, LogProperties.EMPTY),
+                List.of(),
+                mark),
         _ -> readState(),
         failure -> handleFailure(unwrapFailure(failure)));
     return true;

@@ -65,7 +65,7 @@ public final class RemoveRequest extends WriteRequest {
             requested.expectedProperties().addUpdates(ForkProperties.ANY_STAGED),
             requested.identity());
     exchange.await(
-        client.deleteIf(log, condition),
+        exchange.bindToken(client).deleteIf(log, condition),
         this::handleAcknowledgment,
         failure -> {
           if (unwrapFailure(failure) instanceof ConflictException) {
