@@ -8,13 +8,14 @@
 
 **Fix.** The caller chooses one time, and the command carries it, so a repetition changes nothing.
 
-- The time is the end of the current second by the median of the nodes. The caller's own clock counts only if it is ahead by up to 1 s, since it may be the issuer.
+- The time is the end of the current second by the median of the nodes. A Java caller's own clock counts if it is ahead, since it may be the issuer. A gateway's does not.
 - The command is sent 100 ms after that time. A token that is fetched because of a refusal is thus later, whichever client fetches it.
 - TypeScript gets the time from `GET /v1/revoke`, and passes it in each attempt. It also fetches a third token after 1 s, in case the second was being issued meanwhile.
 
 | Rejected | Why |
 |---|---|
 | An id that the controllers deduplicate | It needs receipts with a horizon, and fixes neither clock. |
+| Ignoring a caller's clock that is over 1 s ahead | Our first version. An independent tester (a model) showed that a backend 10 s ahead then revoked none of its recent tokens, with success. Sparing an earlier token is the worse error. |
 | Only more refreshes in the browser client | Stock and older clients would still fail. |
 | Revoking only up to the start of the second | A token from just before the call would survive. |
 

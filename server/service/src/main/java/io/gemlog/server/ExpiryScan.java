@@ -93,7 +93,7 @@ final class ExpiryScan implements StepQueue.Task {
           @Override
           public void onResult(ChangeSearch.Page page) {
             if (position != null) {
-              names.addAll(page.names());
+              page.names().stream().filter(storage::hasLog).forEach(names::add);
               position = page.next();
             }
             completion.finishStep(Outcome.CONTINUE_SLOWLY);

@@ -142,6 +142,11 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public boolean hasLog(LogName name) {
+    return getAppliedState().logs.hasLog(name);
+  }
+
+  @Override
   public boolean hasExpiringLogs() {
     return getAppliedState().logs.hasExpiringLogs();
   }

@@ -71,6 +71,9 @@ public interface ShardStorage extends RecordLog {
   /** Returns the state of a log, with a {@link PropertySummary}, without reading the disk. */
   LogState getLogState(LogName name);
 
+  /** Returns whether a log exists. Unlike its state, that takes no file read for a deleted name. */
+  boolean hasLog(LogName name);
+
   /** Returns all properties of a log, if memory holds them, or null. */
   @Nullable LogProperties findProperties(LogName name);
 

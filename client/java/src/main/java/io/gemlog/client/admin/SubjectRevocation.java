@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class SubjectRevocation {
   private static final long MILLIS_PER_SECOND = TimeUnit.SECONDS.toMillis(1);
 
-  /** The caller may be the issuer, so its clock counts if it is at most this far ahead. */
-  private static final long MAX_CALLER_LEAD_MILLIS = 1_000;
+  /** The caller may be the issuer, so its clock counts if it is ahead, by up to this much. */
+  private static final long MAX_CALLER_LEAD_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
+  /** Up to this lead, the call waits until the cluster's clock has passed the caller's too. */
+  private static final long MAX_AWAITED_LEAD_MILLIS = 2_000;
 
   /** Covers an issuer whose clock is slightly behind. */
   private static final long ISSUER_LAG_MILLIS = 100;
@@ -36,10 +39,7 @@ final class SubjectRevocation {
   }
 
   /** The claim {@code iat} has whole seconds, so the current second is revoked to its end. */
-  static long chooseTimeMillis(ClusterTime time, long callerMillis) {
-    long leadMillis = callerMillis - time.latestMillis();
-    long nowMillis =
-        leadMillis > 0 && leadMillis <= MAX_CALLER_LEAD_MILLIS ? callerMillis : time.latestMillis();
+  static long getEndOfSecond(long nowMillis) {
     return (nowMillis / MILLIS_PER_SECOND + 1) * MILLIS_PER_SECOND;
   }
 
@@ -51,12 +51,28 @@ final class SubjectRevocation {
                 operation,
                 view,
                 time -> {
-                  long timeMillis =
-                      issuedBefore == null
-                          ? chooseTimeMillis(time, callerMillis)
-                          : issuedBefore.toEpochMilli();
-                  storeAfterTime(view, timeMillis, time.latestMillis());
+                  if (issuedBefore == null) {
+                    revokeUntilNow(view, callerMillis, time.latestMillis());
+                  } else {
+                    storeAfterTime(view, issuedBefore.toEpochMilli(), time.latestMillis());
+                  }
                 }));
+  }
+
+  /** Sparing an earlier token would be worse than refusing a later one. */
+  private void revokeUntilNow(ClusterView view, long callerMillis, long clusterMillis) {
+    long leadMillis = callerMillis - clusterMillis;
+    if (leadMillis > MAX_CALLER_LEAD_MILLIS) {
+      operation.fail(
+          "the client's clock shows %s and the cluster's %s, which differ by more than 5 minutes"
+              .formatted(Instant.ofEpochMilli(callerMillis), Instant.ofEpochMilli(clusterMillis)),
+          /* timedOut= */ false);
+      return;
+    }
+    storeAfterTime(
+        view,
+        getEndOfSecond(Math.max(callerMillis, clusterMillis)),
+        leadMillis > MAX_AWAITED_LEAD_MILLIS ? callerMillis : clusterMillis);
   }
 
   /** A client that fetches a token because of this revocation thus gets a valid one. */
@@ -65,7 +81,7 @@ final class SubjectRevocation {
       operation.fail(
           "issuedBefore=%s is after the cluster's time=%s"
               .formatted(Instant.ofEpochMilli(timeMillis), Instant.ofEpochMilli(nowMillis)),
-          /* timeout= */ false);
+          /* timedOut= */ false);
       return;
     }
     loop.schedule(

@@ -80,22 +80,20 @@ public final class TenantAdmin {
         timeout, operation -> new SubjectRevocation(operation, subject).start(issuedBefore));
   }
 
-  /** Returns the time up to which a revocation would now apply, for one that may be repeated. */
+  /** Returns the end of the current second by the cluster's clock alone, for a revocation. */
   public CompletableFuture<Instant> getRevocationTime() {
     return admin.startOperation(
         timeout,
-        operation -> {
-          long callerMillis = operation.getLoop().getClockMillis();
-          operation.fetchView(
-              view ->
-                  ClusterTime.fetch(
-                      operation,
-                      view,
-                      time ->
-                          operation.future.complete(
-                              Instant.ofEpochMilli(
-                                  SubjectRevocation.chooseTimeMillis(time, callerMillis)))));
-        });
+        operation ->
+            operation.fetchView(
+                view ->
+                    ClusterTime.fetch(
+                        operation,
+                        view,
+                        time ->
+                            operation.future.complete(
+                                Instant.ofEpochMilli(
+                                    SubjectRevocation.getEndOfSecond(time.latestMillis()))))));
   }
 
   /** Removes the revocations from before {@code time}, which revives their unexpired tokens. */

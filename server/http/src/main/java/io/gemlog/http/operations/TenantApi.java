@@ -74,9 +74,17 @@ public final class TenantApi {
     }
     String subject = getParameter(exchange, "subject");
     Long millis = findNumber(exchange, "issuedBefore");
-    Instant issuedBefore = millis == null ? null : Instant.ofEpochMilli(millis);
+    // This server is not the issuer, so its own clock must not count.
+    Supplier<CompletableFuture<Instant>> time =
+        millis == null
+            ? tenants::getRevocationTime
+            : () -> CompletableFuture.completedFuture(Instant.ofEpochMilli(millis));
     runIfConnected(
-        exchange, () -> runChange(exchange, () -> tenants.revokeSubject(subject, issuedBefore)));
+        exchange,
+        () ->
+            runChange(
+                exchange,
+                () -> time.get().thenCompose(before -> tenants.revokeSubject(subject, before))));
   }
 
   /** A request that has waited in a paused server must not undo what its client did since. */

@@ -2,6 +2,7 @@ package io.gemlog.verification.scenario.clock;
 
 import static io.gemlog.protocol.LifecycleProperties.EXPIRES_AT_MILLIS;
 import static java.time.Duration.ofDays;
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,7 +90,7 @@ final class ClockStepScenarioTest extends ShardScenario {
         .hasCauseInstanceOf(AdminException.class);
 
     stopAllNodes();
-    WallClocks.jumpAllClocks(this, ofMinutes(120));
+    WallClocks.jumpAllClocks(this, ofHours(2));
     recoverCluster();
     assertEntries("a");
   }
@@ -112,7 +113,7 @@ final class ClockStepScenarioTest extends ShardScenario {
     assertThat(awaitResult(client.read(LOG, 2, 1)).entries().getFirst().timestampMillis())
         .isLessThanOrEqualTo(getTrueMillis());
     setExpiryIn(ofMinutes(60));
-    WallClocks.jumpAllClocks(this, ofMinutes(120));
+    WallClocks.jumpAllClocks(this, ofHours(2));
     assertEntries("a", "b");
   }
 

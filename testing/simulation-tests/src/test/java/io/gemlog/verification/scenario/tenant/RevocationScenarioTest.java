@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.GemlogException;
 import io.gemlog.client.RejectedException;
+import io.gemlog.client.admin.AdminClient;
 import io.gemlog.client.admin.AdminException;
 import io.gemlog.client.admin.TenantAdmin;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
@@ -43,6 +44,21 @@ final class RevocationScenarioTest extends ShardScenario {
 
     assertThat(isRefused(bindCurrentToken())).isFalse();
     awaitResult(revocation);
+  }
+
+  @Test
+  void revocationCoversTheTokensOfACallerWithAFastClock() {
+    caller.machine().getClock().jumpWallClock(ofSeconds(10));
+    var process = caller.machine().getProcess();
+    TenantAdmin issuer =
+        new AdminClient(process, process.getNetwork(), cluster.getServerAddresses(), ofSeconds(10))
+            .getTenants();
+    GemlogClient earlier = bindCurrentToken();
+
+    awaitResult(issuer.revokeSubject(SUBJECT));
+
+    assertThat(isRefused(earlier)).isTrue();
+    assertThat(isRefused(bindCurrentToken())).isFalse();
   }
 
   @Test
