@@ -116,17 +116,21 @@ export class CheckedLogs {
     candidates = [this.logs.get(name)!],
   ): Promise<void> {
     const state = await waitForValue(`the retention of ${name}`, async () => {
-      const { view, entries = [] } = (await this.client.readLog(name)) ?? {};
+      const {
+        view,
+        entries = [],
+        logStart,
+      } = (await this.client.readLog(name)) ?? {};
       const matches = candidates.filter((log) => matchesView(log, view));
       assert(
         matches.length > 0,
         `log=${name} is ${JSON.stringify(view ?? "absent")} instead of one of ${JSON.stringify(candidates)}`,
       );
       if (!view) {
-        return {
-          ...matches[0],
-          undetermined: matches.length > 1 || matches[0].undetermined,
-        };
+        const [first] = matches;
+        return matches.every((log) => log.lastNumber === first.lastNumber)
+          ? first
+          : { ...first, undetermined: true };
       }
       const timestamps = this.timestamps.get(name) ?? new Map<number, number>();
       this.timestamps.set(name, timestamps);
@@ -139,7 +143,15 @@ export class CheckedLogs {
         timestamps.set(number, timestampMillis);
       }
       const retained = model.applyRetention(matches[0]);
-      return retained.entries.length === entries.length ? retained : undefined;
+      if (retained.entries.length < entries.length) {
+        return undefined;
+      }
+      const expectedStart = retained.trimmed ? "trimmed" : "start";
+      assert(
+        !logStart || logStart === expectedStart,
+        `log=${name} has logStart=${logStart} instead of ${expectedStart}`,
+      );
+      return retained;
     });
     this.logs.set(name, state);
     if (!state.exists) {

@@ -32,9 +32,12 @@ export const UNAVAILABLE = "unavailable";
 const WAIT_TIMEOUT_MILLIS = 180_000;
 const POLL_INTERVAL_MILLIS = 100;
 
+/** Every digest of longer data is longer too. */
+export const MAX_PLAIN_LENGTH = 20;
+
 /** Returns short data itself, and otherwise its start with a hash. */
 export function computeDigest(data: string): string {
-  return data.length <= 20
+  return data.length <= MAX_PLAIN_LENGTH
     ? data
     : data.slice(0, 10) + createHash("sha1").update(data).digest("base64");
 }
@@ -101,18 +104,20 @@ export class HttpClient {
     return JSON.parse(await this.getText(path));
   }
 
-  /** Returns undefined for an absent log. */
+  /** Returns undefined for an absent log. `logStart` is read after the entries, and 0.3.0 has none. */
   async readLog(
     name: string,
-  ): Promise<{ view: LogView; entries: Entry[] } | undefined> {
+  ): Promise<
+    { view: LogView; entries: Entry[]; logStart: string | null } | undefined
+  > {
     const path = `stream/${name}`;
-    const [read, head, listing] = await Promise.all(
-      [
-        { method: "GET", path: `${path}?format=entries&paged=false` },
-        { method: "HEAD", path },
-        { method: "GET", path: `snapshots/${name}` },
-      ].map((request) => this.sendUntilAnswered(request)),
-    );
+    const send = (method: string, path: string) =>
+      this.sendUntilAnswered({ method, path });
+    const read = await send("GET", `${path}?format=entries&paged=false`);
+    const [head, listing] = await Promise.all([
+      send("HEAD", path),
+      send("GET", `snapshots/${name}`),
+    ]);
     const results = [read.result, head.result, listing.result].join();
     if (/^((404( not-found)?|410( deleted)?)(,|$))+$/.test(results)) {
       return undefined;
@@ -143,7 +148,7 @@ export class HttpClient {
       retainSeconds: Number(head.headers.get("gemlog-retain-seconds")),
       ttlSeconds: Number(head.headers.get("stream-ttl")),
     };
-    return { view, entries };
+    return { view, entries, logStart: listing.headers.get("gemlog-log-start") };
   }
 
   /** Returns once every server applies `limits`, such as "maxLogs=0", or no quota if that is empty. */

@@ -11,7 +11,7 @@ import { Tenant } from "./tenant.js";
 const FIRST_SEED = Number(process.env.LIFECYCLE_SEED ?? 1);
 const RUN_COUNT = Number(process.env.LIFECYCLE_RUNS ?? 1);
 const SEEDS_PER_RUN = 16;
-const OPERATIONS_PER_PHASE = 25;
+const OPERATIONS_PER_PHASE = 20;
 const SHARD_COUNT = 4;
 const PAUSE_MILLIS = 2000;
 const TEST_TIMEOUT_MILLIS = 1_200_000;

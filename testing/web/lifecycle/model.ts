@@ -28,7 +28,7 @@ export interface Log extends LogView {
   snapshotted: boolean;
   /** An absent name may have used the numbers through this one, in an unfinished fork. */
   maxUsedNumber: number;
-  /** Identifies the only fork that may have used those numbers, and that can continue. */
+  /** Identifies the fork that may have used those numbers, and whose repetition must succeed. */
   unfinishedFork?: string;
   /** No read shows which numbers this absent name has used, so it is not written again. */
   undetermined?: boolean;
@@ -38,6 +38,9 @@ export interface Log extends LogView {
 
 /** The only `retainSeconds` and `ttlSeconds` that elapse within a run. */
 export const SHORT_SECONDS = 1;
+
+/** The `unfinishedFork` of a name whose copy may have been discarded, or may be one of several. */
+export const NO_RESUMABLE_FORK = "none";
 
 export const NEVER_WRITTEN: Log = {
   exists: false,

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import * as prng from "lib0/prng";
 import { CheckedLogs } from "./checked-logs.js";
-import { OK, type HttpClient } from "./http-client.js";
-import { NEVER_WRITTEN, SHORT_SECONDS, type Log } from "./model.js";
+import { MAX_PLAIN_LENGTH, OK, type HttpClient } from "./http-client.js";
+import { NEVER_WRITTEN, NO_RESUMABLE_FORK, SHORT_SECONDS } from "./model.js";
 import { checkListing, checkTimeRead, FeedConsumer } from "./reads.js";
 import * as writes from "./writes.js";
 import type { Write, WriteContext } from "./writes.js";
@@ -74,7 +74,10 @@ export class Tenant {
     this.checked.client = client;
     this.feed = new FeedConsumer();
     for (const [name, log] of this.checked.logs) {
-      this.checked.logs.set(name, { ...log, unfinishedFork: undefined });
+      this.checked.logs.set(name, {
+        ...log,
+        unfinishedFork: log.unfinishedFork && NO_RESUMABLE_FORK,
+      });
     }
   }
 
@@ -145,31 +148,42 @@ export class Tenant {
     return writes.drawFork(this.createContext(target), source);
   }
 
-  /** Prefers a source whose copy takes several writes. */
-  private drawLargeSource(): string {
-    const isLarge = ({ entries, trimmed, snapshotted }: Log) =>
-      (trimmed && snapshotted) || entries.some((digest) => digest.length > 20);
-    const large = [...this.checked.logs].filter(([, log]) => isLarge(log));
-    return large.length > 0
-      ? prng.oneOf(this.random, large)[0]
-      : this.drawName(true);
+  /** Mostly returns a source whose copy takes several writes. */
+  private async prepareLargeSource(): Promise<string> {
+    const name = this.drawName(true);
+    const { log } = this.createContext(name);
+    const hasLargeEntry = log.entries.some(
+      (digest) => digest.length > MAX_PLAIN_LENGTH,
+    );
+    if (!hasLargeEntry && !(log.trimmed && log.snapshotted)) {
+      await this.checked.applyWrite(
+        writes.drawAppend(this.createContext(name), true),
+      );
+    }
+    return name;
   }
 
-  /** Gives a source many links, and sometimes deletes it then. */
+  /** Writes to a source whose links have made its properties long, which changes its records. */
   private async forkRepeatedly(): Promise<void> {
     const source = this.drawName(true);
     for (let count = prng.int32(this.random, 2, 6); count > 0; count--) {
       await this.checked.applyWrite(this.drawFork(source));
     }
-    const drawWrite = prng.oneOf(this.random, [
-      writes.drawDeletion,
-      writes.drawTrim,
-    ]);
-    await this.checked.applyWrite(drawWrite(this.createContext(source)));
+    for (let count = 0; count < 4; count++) {
+      const drawWrite = prng.oneOf(this.random, [
+        writes.drawDeletion,
+        writes.drawTrim,
+        writes.drawTrim,
+        writes.drawSnapshot,
+        writes.drawSnapshot,
+        writes.drawSnapshot,
+      ]);
+      await this.checked.applyWrite(drawWrite(this.createContext(source)));
+    }
   }
 
   private async forkAmidRefusedWrites(): Promise<void> {
-    const fork = this.drawFork(this.drawLargeSource());
+    const fork = this.drawFork(await this.prepareLargeSource());
     // The number of refused writes varies, and must not change the later draws.
     const random = prng.create(prng.int32(this.random, 1, 2 ** 30));
     const context = { ...this.createContext(fork.name), random };
@@ -188,7 +202,7 @@ export class Tenant {
 
   /** Fences the target during the copy, and sometimes repeats the fork. */
   private async interruptFork(): Promise<void> {
-    const source = this.drawLargeSource();
+    const source = await this.prepareLargeSource();
     const name = this.addName();
     const readCount = prng.int32(this.random, 0, 3);
     const fork = writes.createFork(this.createContext(name), source);
@@ -263,7 +277,7 @@ export class Tenant {
     const limits = prng.oneOf(this.random, [
       "maxLogs=0",
       "maxBytes=1",
-      "maxBytes=3000000",
+      "maxBytes=2000000",
     ]);
     const write = this.drawAnyWrite();
     if (!["trim", "delete"].includes(write.kind)) {
@@ -288,7 +302,6 @@ export class Tenant {
     const drawContext = () => this.createContext(this.drawName(true));
     return prng.oneOf(this.random, [
       () => this.drawCreation(),
-      () => this.drawFork(this.drawLargeSource()),
       () => this.drawFork(),
       () => writes.drawAppend(drawContext()),
       () => writes.drawSnapshot(drawContext()),

@@ -30,10 +30,14 @@ export const ABSENT_REFUSALS = ["404 not-found", "410 deleted"];
 const JSON_HEADERS = { "content-type": "application/json" };
 const LONG_SECONDS = 100_000;
 const UNREACHED_NUMBER = 1_000_000;
-/** Three such entries exceed a page of a fork. */
-const LARGE_ENTRY_LENGTH = 600_000;
+const FORK_PAGE_BYTES = 1 << 20;
 
 const drawData = (random: prng.PRNG) => prng.word(random, 6, 6);
+
+function drawValues(random: prng.PRNG, minCount: number): string[] {
+  const length = prng.int32(random, minCount, 3);
+  return Array.from({ length }, () => drawData(random));
+}
 
 /** Excludes `createdAfter`, which as a plain number denotes the deleted log. */
 function drawPosition({ random, log }: WriteContext): number {
@@ -60,9 +64,7 @@ function listReservationRefusals({ logs, name }: WriteContext): string[] {
 /** The name must be absent. */
 export function drawCreation(context: WriteContext, ttlSeconds = 0): Write {
   const { random, name, log } = context;
-  const values = Array.from({ length: prng.int32(random, 0, 3) }, () =>
-    drawData(random),
-  );
+  const values = drawValues(random, 0);
   ttlSeconds ||= prng.oneOf(random, [0, 0, 0, LONG_SECONDS]);
   const states = model
     .listCreatedLogs(log)
@@ -83,13 +85,12 @@ export function drawCreation(context: WriteContext, ttlSeconds = 0): Write {
   };
 }
 
-export function drawAppend(context: WriteContext): Write {
+export function drawAppend(context: WriteContext, isLarge = false): Write {
   const { random, name, log } = context;
-  const isLarge = prng.int32(random, 0, 11) === 0;
-  const values = Array.from(
-    { length: isLarge ? 3 : prng.int32(random, 1, 3) },
-    () => drawData(random).padEnd(isLarge ? LARGE_ENTRY_LENGTH : 0, "x"),
-  );
+  const values = drawValues(random, 1);
+  if (isLarge) {
+    values.unshift(drawData(random).padEnd(FORK_PAGE_BYTES, "x"));
+  }
   const request = {
     method: "POST",
     path: `stream/${name}`,
@@ -110,11 +111,13 @@ export function drawTrim(context: WriteContext): Write {
 export function drawDeletion(context: WriteContext): Write {
   const { name, log } = context;
   const request = { method: "DELETE", path: `stream/${name}` };
-  return {
-    ...createUpdate(context, "delete", request, model.deleteLog(log)),
-    refusedState: { ...log, unfinishedFork: undefined },
-    interruptedState: { ...log, unfinishedFork: undefined },
-  };
+  const write = createUpdate(context, "delete", request, model.deleteLog(log));
+  if (!log.unfinishedFork) {
+    return write;
+  }
+  // It succeeds if it discards an unfinished copy, and no read shows whether it has.
+  const discarded = { ...log, unfinishedFork: model.NO_RESUMABLE_FORK };
+  return { ...write, successStates: [discarded], interruptedState: discarded };
 }
 
 export function drawRetention(context: WriteContext): Write {
@@ -266,7 +269,7 @@ export function createFork(
     interruptedState: {
       ...target,
       maxUsedNumber: Math.max(target.maxUsedNumber, endNumber),
-      unfinishedFork: ownsNumbers ? id : "several",
+      unfinishedFork: ownsNumbers ? id : model.NO_RESUMABLE_FORK,
     },
   };
 }
