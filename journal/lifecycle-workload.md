@@ -20,21 +20,23 @@ The model follows the manual, but is not independent of the code: its author, a 
 
 ## Results on 92e86470
 
-`TESTED_COMMAND=DIR/bin/gemlog LIFECYCLE_RUNS=3 testing/web/run lifecycle/` runs seeds 1 to 48. A seed stops at its first violation, and 38 had one. All three runs ended at the first export, so they had at most 100 operations a seed.
+`TESTED_COMMAND=DIR/bin/gemlog testing/web/run lifecycle/` runs CI's seeds, 1 to 16. A seed stops at its first violation, and 15 had one. The run ended at the first export, after at most 80 operations a seed.
 
 | Bug | Seeds | What the test saw |
 |---|---|---|
-| The fork of a recreated log looks trimmed (L3) | 6 | Delete, create, fork, and two snapshots of the fork. The first stayed, as if it were the only copy of trimmed entries. |
-| A delete only trims (L4) | 4, 11, 17, 26, 34, 35, 37, 40, 44, 45 | After a `DELETE` with 204, the log exists. In seed 11, two of its six forks had long names. |
-| The same, with a snapshot | 14, 19, 27, 29, 30, 38, 46 | A listed snapshot gets 404. In each run, `backup export` then failed on such a log. |
-| A refused write destroys a fork (L5) | 31 | Three writes got 404 during a fork to an unused name, which then got `name-used`. |
-| A time among trimmed entries yields a later position (L8) | 7, 10, 21, 36, 48 | Position 4 instead of 2 in seed 7. |
-| A fence discards an unfinished fork | 1, 2, 5, 24 | The repeated fork gets `name-used`, or the name's next log a wrong `Gemlog-Created-After`. |
-| Not traced to one bug | 9, 13, 16, 22, 25, 28, 33, 39, 41, 47 | Nine forks got 410 for a missing snapshot, and one log kept a snapshot too many. Both follow from L3, and the first also from a version that marked its log as snapshotted. |
+| The fork of a recreated log looks trimmed (L3) | 8 | Delete, create, snapshot and fork. A fork of that fork got 410, although nothing of it was trimmed. |
+| A delete only trims (L4) | 10 | After a `DELETE` with 204, the log existed, and listed a snapshot that got 404. `backup export` then failed on it. |
+| A refused write destroys a fork (L5) | 1, 6, 7, 11 | Writes were refused during a fork, which then got `name-used`. |
+| A time among trimmed entries yields a later position (L8) | 4, 13, 14, 15 | Position 5 instead of 1 in seed 15. |
+| A fence or a refused write discards an unfinished fork | 12, 16 | The repeated fork got `name-used`. |
+| Not traced to one bug | 2, 5, 9 | A fork got 410 for a missing snapshot. That follows from L3, and also from a version that marked its log as snapshotted. |
 
-CI's seeds, 1 to 16, thus show L3, L4 and L8. L5 needs a refused write within a copy of a few milliseconds, and first showed in seed 31.
+Races make the list vary. With 25 operations a phase instead of 20, L3 showed in seed 8, L4 in 1, 7, 10, 14 and 16, L5 in 2 and 11, and L8 in 4 and 15.
 
 ## What went wrong
 
-- The first version counted a refused connection as the answer to a write. A third of the writes during a crash then tested nothing, so the client now takes the next server.
-- It also repeated every failed change of a quota. A malformed query thus looked like a hang. Only the expected results are repeated now.
+- The first version showed L5 in one of 48 seeds, and in none of CI's. A source rarely had enough bytes for a copy of several writes, so the operation now appends them first.
+- It also missed a bug of the fixes. A trim of a log with many fork links left its start `unknown`, and a later fork lacked the trimmed content without an error. That was found by reading, and confirmed with a script. The forks had pushed their source out of the five names in use, so nothing wrote to it again. The workload now does, and compares `Gemlog-Log-Start`. Seeds 1, 13 and 15 then showed the bug on the code before its fix.
+- The model expected 404 for the `DELETE` of a name with an unfinished copy, and seed 1007 got 204. The server is right: the request discards the copy, and a refusal must have no effect.
+- A refused connection first counted as the answer to a write, so many writes during a crash tested nothing. The client now takes the next server.
+- Every failed change of a quota was repeated, so a malformed query looked like a hang. Only the expected results are repeated now.
