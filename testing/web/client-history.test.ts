@@ -49,7 +49,7 @@ test("clients do not continue in a cluster whose disks were rolled back", async 
   await cluster.stopNodes();
   await rm(cluster.directory, { recursive: true });
   await cp(copyDirectory, cluster.directory, { recursive: true });
-  await cluster.startNodes();
+  await cluster.startRestoredNodes();
 
   await openClient(url).append("rewritten", ["new", "newer"]);
   await expect(writer.append("written", "spliced")).rejects.toMatchObject(

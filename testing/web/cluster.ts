@@ -171,6 +171,21 @@ export class Cluster {
     await this.runClusterCommand("start");
   }
 
+  /** Starts the nodes on restored disks, and confirms those as an operator must. */
+  async startRestoredNodes(): Promise<void> {
+    const nodes = await this.getNodes();
+    await Promise.all(nodes.map(({ id }) => this.startNode(id)));
+    const servers = await this.getServers();
+    const isHealthy = () =>
+      this.runAdminCommand(servers, "wait", "--limit=1").then(
+        () => true,
+        () => false,
+      );
+    while (!(await isHealthy())) {
+      await this.runAdminCommand(servers, "reopen", "--all", "--yes");
+    }
+  }
+
   /** Waits until every shard has all of its copies. */
   async waitUntilHealthy(): Promise<void> {
     await this.runAdminCommand(await this.getServers(), "wait");

@@ -1,6 +1,7 @@
 package io.gemlog.controller.state;
 
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -172,7 +173,10 @@ public final class RebootRules {
     state.getServerDetails(serverId).viewLost = viewLost;
     for (int shard : uncertainShards) {
       ShardConfiguration current = state.getView().getShard(shard);
-      if (!isFrozen(state, current) && mayBeSuperseded(state, shard)) {
+      boolean involvesOperator =
+          current.hasFenceState(Fence.State.SALVAGING)
+              || (current.mayBeSuperseded() && !current.hasFenceState(Fence.State.CONFIRMED));
+      if (!involvesOperator && !isFrozen(state, current) && mayBeSuperseded(state, shard)) {
         ShardDetails details = state.getShardDetails(shard);
         details.floorExact = false;
         AdoptionRules.fenceShard(

@@ -110,6 +110,11 @@ final class HttpIdentityAcceptanceTest {
       Directories.deleteTree(node.getDataDirectory());
       Directories.copyTree(copy.resolve(node.getId().toString()), node.getDataDirectory());
     }
+    cluster.startNodes(cluster.getNodes());
+    // The boot markers show the rollback, where the machine has them.
+    while (CLUSTER.runCommand("admin", "wait", "--limit=1").exitStatus() != 0) {
+      CLUSTER.runCommand("admin", "reopen", "--all", "--yes");
+    }
     startCluster();
 
     assertRefused(lost, "history-changed");

@@ -35,6 +35,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.cluster.Fence;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.Checksums;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
@@ -60,7 +61,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +71,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupCommandTest {
@@ -258,17 +260,12 @@ class BackupCommandTest {
   }
 
   @Test
-  void exportsLargeEntriesAmongSmallLogsOnASmallHeap() throws Exception {
-    List<String> logs =
-        IntStream.range(0, 200)
-            .mapToObj(index -> "log/" + index)
-            .sorted(Comparator.comparing(LogName::of))
-            .toList();
-    for (int index = 0; index < logs.size(); index++) {
-      // The small logs at the start of a shard let the export fetch many at once.
-      client
-          .append(logs.get(index), new byte[index >= 40 && index < 56 ? Limits.MAX_ENTRY_BYTES : 1])
-          .join();
+  void exportsLargeEntriesOfManyShardsOnASmallHeap() throws Exception {
+    LocalCluster sharded = startCluster(1, 8);
+    BackupClient writer = connect(sharded);
+    for (String log : ShardMap.ofInitialCount(8).createProbeNames("log/")) {
+      writer.append(log, new byte[Limits.MAX_ENTRY_BYTES]).join();
+      writer.append(log, new byte[Limits.MAX_ENTRY_BYTES]).join();
     }
     ProcessBuilder export =
         CommandResult.createProcess(
@@ -276,10 +273,10 @@ class BackupCommandTest {
             "export",
             backup.toString(),
             "--timeout=60",
-            "--directory=" + source.getDirectory());
+            "--directory=" + sharded.getDirectory());
     export.environment().put("JAVA_TOOL_OPTIONS", "-Xmx128m");
 
-    assertThat(CommandResult.runProcess(export).assertSuccess()).contains("logs=200 ");
+    assertThat(CommandResult.runProcess(export).assertSuccess()).contains("entries=16 ");
   }
 
   @Test
@@ -468,6 +465,7 @@ class BackupCommandTest {
 
   @Test
   @Timeout(300)
+  @EnabledOnOs(OS.LINUX)
   void exportRefusesARolledBackClusterThatHasTrimmedTheExportedNumbers() throws Exception {
     client.append("log", encode("a")).join();
     source.stop();
