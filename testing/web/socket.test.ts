@@ -26,6 +26,7 @@ let url: string;
 beforeAll(async () => {
   cluster = await Cluster.start({
     GEMLOG_HTTP_DRAIN_DELAY: "1s",
+    GEMLOG_HTTP_MAX_LIVE_READERS: String(2 * MAX_STREAMS),
     GEMLOG_HTTP_MAX_STREAMS: String(MAX_STREAMS),
     GEMLOG_HTTP_TRANSFER_TIMEOUT: "3s",
   });

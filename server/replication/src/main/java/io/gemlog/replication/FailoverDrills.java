@@ -89,7 +89,7 @@ final class FailoverDrills {
 
   private boolean isClusterHealthy() {
     // A drill must not give data to a drained server.
-    return context.view().hasSpareServer(server -> !server.draining())
+    return context.view().hasSpareServer(/* countsDrained= */ false)
         && context.controllers().hasResponsiveLeader()
         && context.peers().countPeers(PeerStatus.LATE) == 0
         && !context.detector().isQuarantined()

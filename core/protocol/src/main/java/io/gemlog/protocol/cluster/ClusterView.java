@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * each keep one on their event loop, and any of them can bring another up to date.
  */
 public final class ClusterView {
-  /** A constant, so that no failover waits for the linking of a lambda. */
-  private static final Predicate<ServerInfo> ANY_SERVER = server -> true;
-
   /** A forced recovery raises the index to a multiple of this or above. No other change does. */
   public static final long GENERATION_STEP = 1L << 32;
 
@@ -132,17 +128,17 @@ public final class ClusterView {
 
   /** Returns whether more servers may store a copy than a shard has copies. */
   public boolean hasSpareServer() {
-    return hasSpareServer(ANY_SERVER);
+    return hasSpareServer(/* countsDrained= */ true);
   }
 
-  /** The same among the servers that match {@code condition}. */
-  public boolean hasSpareServer(Predicate<ServerInfo> condition) {
+  /** The same, with or without the drained servers. */
+  public boolean hasSpareServer(boolean countsDrained) {
     int count = 0;
     for (Versioned<ServerInfo> entry : servers.values()) {
       ServerInfo server = entry.value();
       if (Partitions.getPartition(server.id()) == 0
           && server.mayStoreCopy()
-          && condition.test(server)
+          && (countsDrained || !server.draining())
           && ++count > ShardConfiguration.REPLICATION_FACTOR) {
         return true;
       }

@@ -67,9 +67,11 @@ final class ReplicaPlanner {
       Server target = targets.get(candidate);
       if (Partitions.isSameServer(target.id, shard.getPrimary().serverId())) {
         continue;
-      } else if (peerIds.stream().anyMatch(id -> Partitions.isSameServer(id, target.id))) {
+      }
+      if (peerIds.stream().anyMatch(id -> Partitions.isSameServer(id, target.id))) {
         return true;
-      } else if (index < 0 || targets.get(index).isAvailable()) {
+      }
+      if (index < 0 || targets.get(index).isAvailable()) {
         index = candidate;
       }
     }

@@ -40,6 +40,8 @@ final class Http2LimitsAcceptanceTest {
               .addJvmOptions(
                   NodeId.Role.SERVER, List.of("-Xmx256m", "-XX:MaxDirectMemorySize=256m"))
               .putSetting(NodeId.Role.SERVER, "http-max-streams", Integer.toString(MAX_STREAMS))
+              .putSetting(
+                  NodeId.Role.SERVER, "http-max-live-readers", Integer.toString(2 * MAX_STREAMS))
               .putSetting(NodeId.Role.SERVER, "http-transfer-timeout", "4s"));
 
   private final String path = "/v1/stream/" + UUID.randomUUID();

@@ -8,6 +8,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogPage;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
 import io.gemlog.protocol.message.ClientMessage.ListResult;
+import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.storage.StorageSettings;
@@ -44,7 +45,7 @@ final class ListingScenarioTest extends ClusterScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {2, SessionMessage.PROTOCOL_VERSION})
   void pagesHoldAllNamesInOrder(int protocolVersion) {
     Caller caller = createCaller(cluster.getServerAddresses());
     caller.machine().setMaxProtocolVersion(protocolVersion);

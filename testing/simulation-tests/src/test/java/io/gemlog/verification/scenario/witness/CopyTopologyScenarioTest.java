@@ -27,10 +27,10 @@ final class CopyTopologyScenarioTest {
   private static final int STRIDE = Integer.getInteger("scenario.topologyStride", 23);
 
   /** The indexes of two servers. The members have the lowest, the primary first. */
-  private record Link(int first, int second) {}
+  record Link(int first, int second) {}
 
   /** {@code crashedIndex} is -1 if every server runs. */
-  private record Faults(int serverCount, int partitionCount, int crashedIndex, List<Link> cuts) {}
+  record Faults(int serverCount, int partitionCount, int crashedIndex, List<Link> cuts) {}
 
   static Stream<Faults> listFaults() {
     List<Faults> large = new ArrayList<>(listCombinations(5, 1));
