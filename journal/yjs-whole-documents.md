@@ -42,3 +42,4 @@ Each open also downloads the entries since the confirmed snapshot, and holds a t
 ## Wrong guesses
 
 - A confirmed snapshot was first trusted in every log. A real directory of 0.3.0 with a document that its `compact()` had destroyed then opened empty and `saved`. Now a gap in a log of unknown start makes it `offline`. The price is that a document which a stock provider has left a gap in is `offline` too, once it is trimmed and either forked or from 0.3.0.
+- A gap in a `proved` document was first reported at the load. A tester's fuzzer, whose writer loses and reorders updates, then got that `error` in most rounds, for gaps that were filled moments later. It is now reported if it lasts 5 s. That fuzzer counts every `error` event as a failure, so it must ignore this one, and the one for a document without gc.

@@ -302,6 +302,46 @@ test("flush waits for the edit that a destroyed provider has left", async () => 
   });
 });
 
+test.each([{ signsOut: false }, { signsOut: true }])(
+  "an edit whose write waits for another tab's survives a reload, unless signsOut=$signsOut",
+  async ({ signsOut }) => {
+    const prefix = `queued-${signsOut}/`;
+    const { proxy, tab, page, disconnect } = await saveDocument(prefix);
+    await disconnect();
+    const blocker = await openTab();
+    await blocker.evaluate(
+      () =>
+        new Promise<void>((resolve) => {
+          const request = indexedDB.open("gemlog");
+          request.onsuccess = () => {
+            const store = request.result
+              .transaction("yjs-changes", "readwrite")
+              .objectStore("yjs-changes");
+            const keepRunning = () => {
+              store.count().onsuccess = keepRunning;
+            };
+            store.count().onsuccess = () => resolve(keepRunning());
+          };
+        }),
+    );
+    await page.appendText(" queued");
+    if (signsOut) {
+      await page.handle.evaluate((page) => void page.signOut());
+    }
+    await tab.reload();
+    await blocker.reload();
+    proxy.setOnline(true);
+
+    const next = await reopenWorkspace(tab, proxy, prefix);
+
+    await next.waitForState({ saveState: "saved" });
+    expect((await loadRoot(prefix)).getText()).toBe(
+      signsOut ? "saved" : "saved queued",
+    );
+    expect(await tab.evaluate(() => localStorage.length)).toBe(0);
+  },
+);
+
 test("a sign-out in the task of the last edit leaves no record", async () => {
   const { tab, page, disconnect } = await saveDocument("sign-out/");
   await disconnect();

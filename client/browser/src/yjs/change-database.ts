@@ -1,6 +1,7 @@
 import { rtop } from "lib0/indexeddb";
 import { toError } from "../errors.js";
 import { getBackoffMillis, sleep } from "../timing.js";
+import { listBackups, removeBackups } from "./unload-backup.js";
 
 const DATABASE_NAME = "gemlog";
 const STORE_NAME = "yjs-changes";
@@ -89,7 +90,13 @@ export class ChangeDatabase {
     return new ChangeDatabase(database);
   }
 
+  /** Includes the records that an unloading page could only back up. */
   async readRecords(log: string): Promise<ChangeRecord[]> {
+    const backups = listBackups(log);
+    if (backups.length > 0) {
+      await this.writeRecords(backups, []);
+      removeBackups(backups);
+    }
     const store = this.database.transaction(STORE_NAME).objectStore(STORE_NAME);
     return (await rtop(store.getAll(selectPrefix([log])))) as ChangeRecord[];
   }

@@ -5,6 +5,7 @@ import {
   type ChangeRecord,
   type LogIdentity,
 } from "./change-database.js";
+import { backUpRecords, listBackups, removeBackups } from "./unload-backup.js";
 
 /** An update that is in the database, or about to be. */
 export interface StoredChange {
@@ -31,6 +32,7 @@ const discardCountsByLog = new Map<string | undefined, number>();
 /** Removes the unsaved changes that this browser keeps for `log`, or for every log, whatever their subject. */
 export async function discardStoredChanges(log?: string): Promise<void> {
   discardCountsByLog.set(log, ++discardCount);
+  removeBackups(listBackups(log));
   await (await ChangeDatabase.open()).removeRecords(log);
 }
 
@@ -42,16 +44,20 @@ export class ChangeWriter {
   private sequence = 0;
   private discardCountAtLastAddition = discardCount;
   private scheduled = false;
+  /** For each write in progress, its records once it has any. */
+  private readonly runningWrites = new Set<{
+    records: ChangeRecord[];
+    discardCount: number;
+  }>();
   /** Whether the last transaction with additions failed. Its changes are part of the next. */
   private failing = false;
 
   constructor(private readonly context: WriterContext) {}
 
   /** Whether `discardStoredChanges` has covered every change so far, including those not yet written. */
-  isDiscarded(): boolean {
+  isDiscarded(countAtAddition = this.discardCountAtLastAddition): boolean {
     return [this.context.log, undefined].some(
-      (log) =>
-        (discardCountsByLog.get(log) ?? 0) > this.discardCountAtLastAddition,
+      (log) => (discardCountsByLog.get(log) ?? 0) > countAtAddition,
     );
   }
 
@@ -80,6 +86,10 @@ export class ChangeWriter {
 
   private async writeChanges(): Promise<void> {
     let changes: StoredChange[] = [];
+    const write = { records: [] as ChangeRecord[], discardCount };
+    this.runningWrites.add(write);
+    // Capturing precedes the checkpoint of the same event, which may be too large.
+    globalThis.addEventListener?.("pagehide", this.backUpChanges, true);
     try {
       const database = await ChangeDatabase.open().finally(
         () => (this.scheduled = false),
@@ -91,6 +101,7 @@ export class ChangeWriter {
         oldest && !this.added.has(oldest) ? oldest.key : undefined;
       this.added.clear();
       const records = changes.map((change) => this.createRecord(change));
+      Object.assign(write, { records, discardCount });
       const removedKeys = this.removedKeys.splice(0);
       if (records.length + removedKeys.length > 0) {
         const isPresent = await database.writeRecords(
@@ -110,8 +121,23 @@ export class ChangeWriter {
         this.failing = true;
         this.context.onError(cause);
       }
+    } finally {
+      this.runningWrites.delete(write);
+      if (this.runningWrites.size + this.added.size === 0) {
+        globalThis.removeEventListener?.("pagehide", this.backUpChanges, true);
+      }
     }
   }
+
+  private readonly backUpChanges = (): void =>
+    backUpRecords([
+      ...[...this.runningWrites]
+        .filter(({ discardCount }) => !this.isDiscarded(discardCount))
+        .flatMap(({ records }) => records),
+      ...(this.isDiscarded() ? [] : [...this.added]).map((change) =>
+        this.createRecord(change),
+      ),
+    ]);
 
   /** Moves a change from before the first token to its subject. */
   private createRecord(change: StoredChange): ChangeRecord {

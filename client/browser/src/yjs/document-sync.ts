@@ -27,6 +27,8 @@ import { UpdateSender } from "./update-sender.js";
 
 /** Each attempt at a log with missing content reads all of it, so the next waits this many times as long. */
 const MISSING_CONTENT_DELAY_FACTOR = 10;
+/** A predecessor may still be on its way, as a part of a large update is. */
+const GAP_REPORT_DELAY_MILLIS = 5000;
 const MAX_RETRY_DELAY_MILLIS = 60_000;
 
 /** The state of one gapless read of the log, from a snapshot or from its first retained entry. */
@@ -219,6 +221,13 @@ export class DocumentSync {
     return read;
   }
 
+  private async reportLastingGap({ context, start }: LogRead): Promise<void> {
+    await sleep(GAP_REPORT_DELAY_MILLIS, context.signal);
+    if (!context.signal.aborted && start.stored.hasPendingUpdates()) {
+      context.onError(this.getGapError());
+    }
+  }
+
   private bindLog({ createdAfter }: Pick<Page, "createdAfter">): void {
     const { binding } = this.context;
     binding.createdAfter = Math.min(
@@ -258,7 +267,7 @@ export class DocumentSync {
       );
       this.previousRead = undefined;
       if (read.start.stored.hasPendingUpdates()) {
-        read.context.onError(this.getGapError());
+        void this.reportLastingGap(read);
       }
     }
     if (read.sender) {

@@ -1,0 +1,64 @@
+/**
+ * A browser aborts the IndexedDB transactions that have not started when their page unloads. Their
+ * records wait in `localStorage`, which is synchronous. See journal/yjs-writes-aborted-by-unload.md.
+ */
+
+import { fromBase64, toBase64 } from "lib0/buffer";
+import type { ChangeRecord } from "./change-database.js";
+
+const ITEM_PREFIX = "gemlog-yjs-change:";
+/** The application shares the origin's 5 MiB. */
+const MAX_BACKUP_BYTES = 1 << 20;
+
+/** Stores as many of `records` as fit, in order. */
+export function backUpRecords(records: ChangeRecord[]): void {
+  let remainingBytes = MAX_BACKUP_BYTES;
+  accessStorage((storage) => {
+    for (const record of records) {
+      if (record.update.length <= remainingBytes) {
+        remainingBytes -= record.update.length;
+        storage.setItem(
+          formatItemName(record),
+          JSON.stringify({ ...record, update: toBase64(record.update) }),
+        );
+      }
+    }
+  });
+}
+
+/** Returns those of `log`, or of every log. */
+export function listBackups(log?: string): ChangeRecord[] {
+  const prefix =
+    ITEM_PREFIX + (log === undefined ? "" : `[${JSON.stringify(log)},`);
+  const records = accessStorage((storage) =>
+    Object.keys(storage)
+      .filter((name) => name.startsWith(prefix))
+      .map((name) => {
+        const item = JSON.parse(storage.getItem(name)!) as Omit<
+          ChangeRecord,
+          "update"
+        > & { update: string };
+        return { ...item, update: fromBase64(item.update) };
+      }),
+  );
+  return records ?? [];
+}
+
+export function removeBackups(records: ChangeRecord[]): void {
+  accessStorage((storage) =>
+    records.forEach((record) => storage.removeItem(formatItemName(record))),
+  );
+}
+
+function formatItemName({ key }: ChangeRecord): string {
+  return ITEM_PREFIX + JSON.stringify(key);
+}
+
+/** Returns undefined if the storage is absent, as in a worker, forbidden or full. */
+function accessStorage<T>(action: (storage: Storage) => T): T | undefined {
+  try {
+    return action(localStorage);
+  } catch {
+    return undefined;
+  }
+}
