@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -45,8 +44,7 @@ final class Exchange {
       Map<Address, Message> replies,
       Map<Address, String> failures,
       List<String> finalRefusals,
-      Map<Address, Hello> hellos,
-      Set<Address> closedPorts) {
+      Map<Address, Hello> hellos) {
     <M extends Message> List<M> getReplies(Class<M> type) {
       return replies.values().stream().filter(type::isInstance).map(type::cast).toList();
     }
@@ -64,11 +62,7 @@ final class Exchange {
 
   private final Result result =
       new Result(
-          new LinkedHashMap<>(),
-          new LinkedHashMap<>(),
-          new ArrayList<>(),
-          new LinkedHashMap<>(),
-          new LinkedHashSet<>());
+          new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashMap<>());
   private Consumer<Address> failureListener = address -> {};
   private boolean finished;
 
@@ -196,9 +190,6 @@ final class Exchange {
 
     @Override
     public void onClose(boolean refused, String reason) {
-      if (refused) {
-        result.closedPorts().add(address);
-      }
       result.failures().put(address, reason);
       closeConnection(address);
     }

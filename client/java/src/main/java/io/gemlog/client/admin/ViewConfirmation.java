@@ -9,7 +9,6 @@ import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.Role;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -33,7 +32,6 @@ final class ViewConfirmation {
   private final long viewIndex;
   private final Consumer<Result> next;
   private final SortedMap<Integer, Address> pendingServers = new TreeMap<>();
-  private final Set<Integer> stoppedServerIds = new HashSet<>();
   private boolean finished;
 
   private ViewConfirmation(
@@ -69,9 +67,6 @@ final class ViewConfirmation {
         new Ping(),
         reply -> false,
         result -> {
-          if (result.closedPorts().contains(address)) {
-            stoppedServerIds.add(serverId); // It loads the index before it accepts a token again.
-          }
           Hello sender = result.hellos().get(address);
           if (sender != null
               && sender.role() == Role.SERVER
@@ -99,10 +94,12 @@ final class ViewConfirmation {
     }
   }
 
-  /** A single server loses its lease, but several can renew each other's. */
+  /**
+   * A single server loses its lease, but several can renew each other's. A refused connection
+   * proves no stop, since a firewall causes one too.
+   */
   private @Nullable Integer findIsolatedShard() {
-    Set<Integer> silentIds = new HashSet<>(pendingServers.keySet());
-    silentIds.removeAll(stoppedServerIds);
+    Set<Integer> silentIds = pendingServers.keySet();
     if (listServerIds(silentIds).size() < 2) {
       return null;
     }

@@ -112,6 +112,14 @@ final class RevocationScenarioTest extends ShardScenario {
   }
 
   @Test
+  void refusedConnectionsDoNotProveThatServersAreStopped() {
+    crash(primary, backup1, backup2);
+
+    assertThatThrownBy(() -> awaitResult(tenants.revokeSubject(SUBJECT)))
+        .hasMessageContaining("the revocation is stored");
+  }
+
+  @Test
   void revocationSucceedsWithoutTwoServers() {
     powerOff(backup1, backup2);
     waitForMembers(primary);
