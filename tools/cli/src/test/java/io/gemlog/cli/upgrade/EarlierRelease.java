@@ -15,7 +15,8 @@ import java.util.List;
 /** A build of an earlier release, which {@code .ci/test-upgrade} has made from the git history. */
 enum EarlierRelease {
   VERSION_0_1_0("0.1.0", "gemlog-cli"),
-  VERSION_0_2_0("0.2.0", "tools/cli");
+  VERSION_0_2_0("0.2.0", "tools/cli"),
+  VERSION_0_3_0("0.3.0", "tools/cli");
 
   /** Names the directory that has one checkout for each release. */
   static final String DIRECTORY_PROPERTY = "gemlog.releases";

@@ -63,15 +63,24 @@ final class UpgradeTest {
     upgraded.kill();
   }
 
-  /** The clients are those of release 0.2.0. Each checks every response, and then every log. */
+  /**
+   * The clients are those of the release, or of 0.2.0 if that is later. Each checks every response,
+   * and then every log.
+   */
   @ParameterizedTest(name = "{0} crashes={1}")
-  @CsvSource({"VERSION_0_1_0, true", "VERSION_0_2_0, true", "VERSION_0_2_0, false"})
+  @CsvSource({
+    "VERSION_0_1_0, true",
+    "VERSION_0_2_0, true",
+    "VERSION_0_2_0, false",
+    "VERSION_0_3_0, true",
+    "VERSION_0_3_0, false"
+  })
   void clientsContinueAndLoseNothing(EarlierRelease release, boolean crashes) throws Exception {
     LocalCluster earlier = release.startCluster(directory);
-    startClient(createJavaLoad());
+    startClient(createJavaLoad(release == VERSION_0_1_0 ? VERSION_0_2_0 : release));
     // Release 0.1.0 has no WebSocket.
     if (release != VERSION_0_1_0) {
-      startClient(createBrowserLoad());
+      startClient(createBrowserLoad(release));
     }
 
     if (crashes) {
@@ -145,17 +154,17 @@ final class UpgradeTest {
     assertThat(client.inputReader(UTF_8).readLine()).isEqualTo("started");
   }
 
-  private ProcessBuilder createJavaLoad() {
-    return VERSION_0_2_0.createProgram(
+  private ProcessBuilder createJavaLoad(EarlierRelease release) {
+    return release.createProgram(
         "src/test/resources/upgrade/ReleaseLoad.java",
         upgraded.getBootstrapAddresses().stream().map(Address::toString).collect(joining(",")));
   }
 
-  private ProcessBuilder createBrowserLoad() {
+  private ProcessBuilder createBrowserLoad(EarlierRelease release) {
     return new ProcessBuilder(
         "node",
         "../../target/web/upgrade-tab.js",
-        VERSION_0_2_0.getSourceDirectory().resolve("client/browser").toString(),
+        release.getSourceDirectory().resolve("client/browser").toString(),
         upgraded.getNodes(Role.SERVER).stream().map(LocalNode::getHttpUrl).collect(joining(",")));
   }
 }

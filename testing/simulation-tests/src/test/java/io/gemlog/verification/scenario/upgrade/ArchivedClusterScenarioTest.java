@@ -24,8 +24,10 @@ import org.junit.jupiter.params.provider.FieldSource;
  * them.
  */
 final class ArchivedClusterScenarioTest {
-  static final List<String> HEALTHY = List.of("0.1.0-crashed", "0.2.0-crashed", "both-crashed");
-  static final List<String> DEGRADED = List.of("0.1.0-degraded", "0.2.0-degraded", "both-degraded");
+  static final List<String> HEALTHY =
+      List.of("0.1.0-crashed", "0.2.0-crashed", "0.3.0-crashed", "both-crashed");
+  static final List<String> DEGRADED =
+      List.of("0.1.0-degraded", "0.2.0-degraded", "0.3.0-degraded", "both-degraded");
   private static final int LOG_COUNT = 12;
   private static final int SEED_COUNT = 8;
   private static final int CRASH_COUNT = 12;
