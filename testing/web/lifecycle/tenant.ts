@@ -290,7 +290,8 @@ export class Tenant {
     await client.setQuota(prefix, limits);
     const { result } = await this.checked.sendWrite(write);
     await client.setQuota(prefix, "");
-    const addsLog = result === OK && !logs.get(write.name)!.exists;
+    const { exists, unfinishedFork } = logs.get(write.name)!;
+    const addsLog = result === OK && !exists && !unfinishedFork; // A copy counts already.
     assert(
       !(addsLog && limits === "maxLogs=0"),
       `${write.kind} exceeded ${limits}`,
