@@ -1,0 +1,102 @@
+package io.gemlog.verification.scenario.overload;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.client.GemlogClient;
+import io.gemlog.client.RejectedException;
+import io.gemlog.runtime.Settings;
+import io.gemlog.verification.scenario.ClusterScenario;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Many light clients together exceed the CPU time of the servers. A simulated loop reads all of its
+ * input in each iteration, so latencies are far above the real ones.
+ */
+final class ManyClientsScenarioTest extends ClusterScenario {
+  private static final int CLIENT_COUNT = 150;
+  private static final int NORMAL_RATE = 2_000;
+  private static final int CAPACITY = 4_000;
+
+  private record Outcome(Duration latency, @Nullable Throwable failure) {}
+
+  private final List<GemlogClient> clients =
+      Stream.generate(() -> createCaller(cluster.getServerAddresses()).client())
+          .map(client -> client.withTimeout(ofSeconds(10)))
+          .limit(CLIENT_COUNT)
+          .toList();
+
+  ManyClientsScenarioTest() {
+    super(/* serverCount= */ 4, /* shardCount= */ 80, SERVER_SETTINGS, Settings.DEFAULTS);
+    cluster.getServers().forEach(server -> server.getMachine().setMessageCost(ofNanos(100_000)));
+    offerLoad(NORMAL_RATE / 4, ofSeconds(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the excess waits for its whole timeout, and its outcomes are unknown",
+      withExceptions = AssertionError.class)
+  void overloadIsRejectedAtOnceAndEndsWithTheLoad() {
+    var onset = offerLoad(2 * CAPACITY, ofSeconds(7));
+    var overload = offerLoad(2 * CAPACITY, ofSeconds(2));
+    offerLoad(NORMAL_RATE / 2, ofSeconds(1));
+    var recovered = offerLoad(NORMAL_RATE / 2, ofSeconds(1));
+
+    List<Outcome> failures =
+        Stream.of(onset, overload)
+            .flatMap(appends -> awaitOutcomes(appends).stream())
+            .filter(outcome -> outcome.failure() != null)
+            .toList();
+    assertThat(failures)
+        .allMatch(outcome -> outcome.failure() instanceof RejectedException)
+        .allMatch(outcome -> outcome.latency().toSeconds() < 5)
+        .filteredOn(outcome -> !outcome.latency().isZero())
+        .as("rejections of writes that had waited in the client")
+        .hasSizeLessThan(failures.size() / 100);
+    assertThat(awaitOutcomes(overload))
+        .filteredOn(outcome -> outcome.failure() == null)
+        .hasSizeGreaterThan(2 * CAPACITY * 8 / 10);
+    assertThat(awaitOutcomes(recovered)).allMatch(outcome -> outcome.failure() == null);
+  }
+
+  @Test
+  void backlogOfAFailoverIsNotRejected() {
+    simulation.schedule(ofMillis(500), () -> powerOff(cluster.getServer(1)));
+
+    assertThat(awaitOutcomes(offerLoad(NORMAL_RATE, ofSeconds(4))))
+        .allMatch(outcome -> outcome.failure() == null);
+  }
+
+  private List<CompletableFuture<Outcome>> offerLoad(int rate, Duration duration) {
+    List<CompletableFuture<Outcome>> appends = new ArrayList<>();
+    for (long millis = 1; millis <= duration.toMillis(); millis++) {
+      while (appends.size() < millis * rate / 1_000) {
+        appends.add(startAppend());
+      }
+      runFor(ofMillis(1));
+    }
+    return appends;
+  }
+
+  private CompletableFuture<Outcome> startAppend() {
+    long startNanos = simulation.getNowNanos();
+    return clients
+        .get(simulation.getRandom().nextInt(CLIENT_COUNT))
+        .append("log/" + simulation.getRandom().nextInt(1_000), new byte[8])
+        .handle(
+            (_, failure) -> new Outcome(ofNanos(simulation.getNowNanos() - startNanos), failure));
+  }
+
+  private List<Outcome> awaitOutcomes(List<CompletableFuture<Outcome>> appends) {
+    return appends.stream().map(this::awaitResult).toList();
+  }
+}
