@@ -80,8 +80,10 @@ final class PendingTail {
   void loadState(Write write, ShardStorage.Callback<LogName> callback) {
     if (!hasProperties(write)) {
       storage.loadProperties(write.name(), callback);
-    } else if (findUncomparedRow(write) instanceof SnapshotCatalog.Row row
-        && write.operation() instanceof WriteOperation.PutSnapshot put) {
+      return;
+    }
+    SnapshotCatalog.Row row = findUncomparedRow(write);
+    if (row != null && write.operation() instanceof WriteOperation.PutSnapshot put) {
       slots.compareBytes(write.name(), row, put, callback);
     } else {
       entryClock.loadLastEntry(write.name(), callback);

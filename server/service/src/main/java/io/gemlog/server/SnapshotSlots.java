@@ -30,6 +30,10 @@ final class SnapshotSlots {
   private final PendingLogs pendingLogs;
 
   /** By the bytes of a waiting write, whose lifetime bounds this, the result of comparing them. */
+  @SuppressWarnings({
+    "UndefinedEquals",
+    "ArrayAsKeyOfSetOrMap"
+  }) // The keys are compared by identity.
   private final Map<byte[], Comparison> comparisons = new WeakHashMap<>();
 
   SnapshotSlots(ShardStorage storage, PendingLogs pendingLogs) {
@@ -119,7 +123,8 @@ final class SnapshotSlots {
 
   /** Returns whether {@code put} has the position and the bytes of {@code row}. */
   boolean isRepetition(Row row, PutSnapshot put) {
-    return findComparison(row, put) instanceof Comparison comparison && comparison.equal();
+    Comparison comparison = findComparison(row, put);
+    return comparison != null && comparison.equal();
   }
 
   /** Returns the index of the lowest free slot, or {@link SnapshotCatalog#MAX_SLOT_COUNT}. */
