@@ -625,7 +625,7 @@ final class DefaultClient implements BackupClient {
 
   @Override
   public CompletableFuture<List<ShardHistory>> getShardHistories() {
-    return CompletableFuture.supplyAsync(engine.router::listShardHistories, engine.loop::execute);
+    return CompletableFuture.supplyAsync(engine.router::listShardHistories, engine.loop);
   }
 
   @Override
