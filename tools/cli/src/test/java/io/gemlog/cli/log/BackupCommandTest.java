@@ -35,7 +35,6 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.cluster.Fence;
-import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.Checksums;
 import io.gemlog.protocol.message.ClientMessage.ListLogs;
@@ -50,6 +49,7 @@ import io.gemlog.protocol.tenant.TenantRule;
 import io.gemlog.protocol.tenant.TenantRule.PrefixQuota;
 import io.gemlog.protocol.tenant.TenantRule.Revocation;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -64,7 +64,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -260,23 +263,67 @@ class BackupCommandTest {
   }
 
   @Test
-  void exportsLargeEntriesOfManyShardsOnASmallHeap() throws Exception {
-    LocalCluster sharded = startCluster(1, 8);
-    BackupClient writer = connect(sharded);
-    for (String log : ShardMap.ofInitialCount(8).createProbeNames("log/")) {
-      writer.append(log, new byte[Limits.MAX_ENTRY_BYTES]).join();
-      writer.append(log, new byte[Limits.MAX_ENTRY_BYTES]).join();
+  void exportKeepsNoLargeEntryThatItHasFetchedAhead() throws Exception {
+    int smallCount = 40;
+    int largeCount = 8;
+    List<String> logs =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> LogName.of("log/" + index))
+            .filter(name -> name.getRangeIndex(2) == 0)
+            .sorted()
+            .limit(smallCount + largeCount)
+            .map(LogName::toString)
+            .toList();
+    for (int index = 0; index < logs.size(); index++) {
+      client.append(logs.get(index), new byte[index < smallCount ? 1 : 1 << 20]).join();
     }
-    ProcessBuilder export =
-        CommandResult.createProcess(
-            "backup",
-            "export",
-            backup.toString(),
-            "--timeout=60",
-            "--directory=" + sharded.getDirectory());
-    export.environment().put("JAVA_TOOL_OPTIONS", "-Xmx128m");
+    BlockingQueue<WeakReference<LogSlice>> largePages = new LinkedBlockingQueue<>();
+    CompletableFuture<Void> lastSmallLogRelease = new CompletableFuture<>();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(client, arguments);
+          int index =
+              method.getName().equals("peekEntries") ? logs.indexOf((String) arguments[0]) : -1;
+          if (index == smallCount - 1) {
+            return lastSmallLogRelease.thenCompose(_ -> (CompletableFuture<?>) result);
+          }
+          return index < smallCount
+              ? result
+              : ((CompletableFuture<?>) result)
+                  .whenComplete((page, _) -> largePages.add(new WeakReference<>((LogSlice) page)));
+        };
+    var export =
+        new FutureTask<>(
+            new BackupExport(
+                    createProxy(handler),
+                    () -> source.connectAdmin(ClusterExtension.TIMEOUT),
+                    new BackupDirectory(backup),
+                    new Progress())
+                ::exportCluster);
+    Thread.ofVirtual().start(export);
 
-    assertThat(CommandResult.runProcess(export).assertSuccess()).contains("entries=16 ");
+    try {
+      long deadlineNanos = System.nanoTime() + ClusterExtension.TIMEOUT.toNanos();
+      while (largePages.size() < largeCount
+          || largePages.stream().filter(page -> page.get() != null).count() > 1) {
+        assertThat(System.nanoTime())
+            .as("the time with large pages in the heap")
+            .isLessThan(deadlineNanos);
+        System.gc();
+        Thread.sleep(100);
+      }
+    } finally {
+      lastSmallLogRelease.complete(null);
+    }
+
+    assertThat(export.get().countLogs()).isEqualTo(logs.size());
+    runBackup(source, "verify", "--compare").assertSuccess();
+  }
+
+  private BackupClient createProxy(InvocationHandler handler) {
+    return (BackupClient)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {BackupClient.class}, handler);
   }
 
   @Test
@@ -550,10 +597,7 @@ class BackupCommandTest {
                     && ((SnapshotId) arguments[1]).name().equals("stale")
                 ? client.readSnapshot("doc", SnapshotId.ofName("absent"))
                 : method.invoke(client, arguments);
-    var hidingClient =
-        (BackupClient)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {BackupClient.class}, hidingHandler);
+    var hidingClient = createProxy(hidingHandler);
     Progress progress = new Progress();
 
     new BackupExport(
