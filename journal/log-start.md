@@ -12,9 +12,9 @@ Servers and clients took `firstEntryNumber == createdAfter + 1` for "nothing is 
 | A field of `LogState` | Needs bits in the index, and a flag in the append that creates a fork. Not built. |
 | A property that forks and trims set | Chosen. Replication, transfers and backups already carry properties. It is in the summary, and has three values, so logs share their summaries. |
 
-The Java client omits the property from a read of all properties, so a trim changes nothing that an application compares or copies. A backup gets it. It does not count against a quota when a trim sets it.
+The Java client omits the property from a read of all properties, so a trim changes nothing that an application compares or copies. A backup gets it, and so does every client of 0.3.0, since a tester (a model) showed that its export otherwise lost it. It does not count against a quota when a trim sets it.
 
-A log without it is `start` if it begins at entry 1, or follows its deleted predecessor and has no unnamed snapshot. The first snapshot of such a log records that. So a plain append pays nothing. Everything else is `unknown`. There the server keeps the lowest usable snapshot even beside a confirmed one, and a fork copies it if there is one.
+A log without it is `start` if it begins at entry 1, or follows its deleted predecessor and has no unnamed snapshot. The first snapshot of such a log records that. So a plain append pays nothing. Everything else is `unknown`. There the server keeps the lowest usable snapshot even beside a confirmed one, and a fork copies it if there is one. If that one is confirmed, the fork is `trimmed`: a tester (a model) found that it could otherwise never be compacted.
 
 ## What failed
 

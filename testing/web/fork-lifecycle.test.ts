@@ -1,4 +1,5 @@
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
+import { openClient } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 
 let cluster: Cluster;
@@ -9,7 +10,11 @@ beforeAll(async () => {
   vi.stubEnv("NODE_TLS_REJECT_UNAUTHORIZED", "0"); // The cluster has a CA of its own.
   cluster = await Cluster.start({}, "--secure");
   url = (await cluster.getServers())[0]!.httpUrl;
-  owner = await cluster.createToken("ada", "read,append,manage", "--prefix=");
+  owner = await cluster.createToken(
+    "ada",
+    "read,append,manage,admin",
+    "--prefix=",
+  );
 });
 
 afterAll(() => cluster?.remove());
@@ -119,4 +124,22 @@ test("the listing of snapshots tells a trim from a recreation", async () => {
   expect(await readStart("start/fork")).toBe("start");
   await sendRequest("POST", "trim/start/fork?before=3");
   expect(await readStart("start/fork")).toBe("trimmed");
+});
+
+test("a conditional append creates a name that has an unfinished fork", async () => {
+  const client = openClient(url, { getToken: () => owner });
+  for (let index = 0; index < 8; index++) {
+    await client.append("staged/source", new Uint8Array(600_000));
+  }
+  // The first page exceeds this rate, so the second is refused.
+  await sendRequest("PUT", "quota?prefix=staged/fork&bytesPerSecond=1000");
+  expect(
+    await fetchStatus("PUT", "staged/fork", { source: "staged/source" }),
+  ).toBe(429);
+  await sendRequest("DELETE", "quota?prefix=staged/fork");
+
+  const range = await client.appendIf("staged/fork", 0, "own");
+  const { entries } = await client.read("staged/fork");
+  expect(entries.map(({ number }) => number)).toEqual([range.firstEntryNumber]);
+  expect(range.firstEntryNumber).toBeGreaterThan(1);
 });

@@ -173,14 +173,19 @@ export class GemlogClient {
   ): Promise<EntryRange> {
     const expectedCursor =
       typeof expected === "object" ? checkCursor(expected.cursor) : undefined;
-    const expectedLastEntryNumber =
+    let expectedLastEntryNumber =
       typeof expected === "object"
         ? parseOffset(expectedCursor)
         : checkInteger("expectedLastEntryNumber", expected, 0);
     const entries = encodeEntries(data);
     await this.queueAppend(
       log,
-      { ...entries, expectedLastEntryNumber, expectedCursor },
+      {
+        ...entries,
+        expectedLastEntryNumber,
+        expectedCursor,
+        onRebase: (number) => (expectedLastEntryNumber = number),
+      },
       options,
     );
     return {

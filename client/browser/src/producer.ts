@@ -4,6 +4,7 @@ import {
   formatWriterEpoch,
   isSuccess,
   parseError,
+  parseOffset,
   type HttpRequest,
   type HttpResponse,
 } from "./http-api.js";
@@ -24,6 +25,8 @@ export interface AppendCondition {
   expectedLastEntryNumber?: number;
   /** The cursor that has `expectedLastEntryNumber`, if the caller gave one. */
   expectedCursor?: string;
+  /** Gets the number that replaces `expectedLastEntryNumber` in a log that skips numbers. */
+  onRebase?: (lastEntryNumber: number) => void;
   createdAfter?: number;
   snapshotted?: boolean;
   writerEpoch?: number;
@@ -101,6 +104,13 @@ export class Producer {
     });
     if (!isSuccess(response)) {
       throw parseError(response);
+    }
+    // A registration that replaces an unfinished fork moves the end past the numbers of that.
+    const end = response.headers["stream-next-offset"];
+    if (parseOffset(end) > (write.expectedLastEntryNumber ?? Infinity)) {
+      write.expectedLastEntryNumber = parseOffset(end);
+      write.expectedCursor = end;
+      write.onRebase?.(write.expectedLastEntryNumber);
     }
     this.sequence = 1;
     this.declaredSnapshotted = false;

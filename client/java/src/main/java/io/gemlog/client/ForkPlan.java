@@ -33,6 +33,9 @@ final class ForkPlan {
   private final String sourceLog;
   private final long createdAfter;
 
+  /** If the start is unknown, a confirmed snapshot may lack the content of a lower one. */
+  private final boolean prefersLowest;
+
   /** {@code source} has all properties. Throws if it cannot be forked at that position. */
   ForkPlan(ForkRequest request, LogState source) {
     LogCursor at = request.at();
@@ -56,14 +59,23 @@ final class ForkPlan {
     }
     var catalog = new SnapshotCatalog(source.properties());
     LogStart start = LogStart.of(source);
-    // An unknown start without such a snapshot is inherited as it is.
+    prefersLowest = start == LogStart.UNKNOWN;
+    // An unknown start without such a snapshot is inherited as it is. A log that follows its
+    // deleted predecessor may well be whole, so a snapshot after the fork's end is no obstacle.
+    long maxNumber = firstNumber == createdAfter + 1 ? endNumber : Long.MAX_VALUE;
     boolean needsSnapshot =
         start == LogStart.TRIMMED
             ? catalog.isSnapshottedWithoutVersions()
             : start == LogStart.UNKNOWN
                 && catalog.listUnnamedRows().stream()
-                    .anyMatch(row -> row.info().reachesEntry(firstNumber));
+                    .anyMatch(
+                        row ->
+                            row.info().reachesEntry(firstNumber)
+                                && row.info().entryNumber() <= maxNumber);
     snapshot = needsSnapshot ? selectSnapshot(catalog.listSnapshots()) : null;
+    if (snapshot != null && snapshot.confirmed()) {
+      start = LogStart.TRIMMED; // The source relies on that snapshot, and so may the fork.
+    }
     properties =
         selectInherited(catalog, request.propertyUpdates())
             .merge(start.toUpdate(firstNumber))
@@ -81,13 +93,13 @@ final class ForkPlan {
         : inherited;
   }
 
-  /** Returns the confirmed snapshot from which the fork continues, or else the lowest. */
+  /** Returns the snapshot from which the fork continues: a confirmed one, or else the lowest. */
   SnapshotInfo selectSnapshot(List<SnapshotInfo> snapshots) {
     return snapshots.stream()
         .filter(info -> info.name().isEmpty() && info.entryNumber() <= endNumber)
         .filter(info -> info.reachesEntry(firstNumber))
         .min(
-            Comparator.comparing((SnapshotInfo info) -> !info.confirmed())
+            Comparator.comparing((SnapshotInfo info) -> prefersLowest || !info.confirmed())
                 .thenComparingLong(SnapshotInfo::entryNumber))
         .orElseThrow(this::createSnapshotFailure);
   }

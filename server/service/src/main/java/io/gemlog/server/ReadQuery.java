@@ -177,7 +177,8 @@ final class ReadQuery extends Query<List<Entry>> {
                 .withProperties(requireNonNull(findProperties()))
                 .selectProperties(request.propertyKeys())
             : state.withoutProperties();
-    if (session.getProtocolVersion() < 4) {
+    // A backup of version 3 needs the property, and version 4 omits it in the client.
+    if (session.getProtocolVersion() < 3) {
       state = state.withProperties(LogStart.omitKey(state.properties()));
     }
     return delay;

@@ -48,6 +48,8 @@ final class ArchivedLifecycleScenarioTest extends ClusterScenario {
     assertThat(readStart("back")).isEqualTo(LogStart.UNKNOWN);
     assertThat(listPositions("back")).containsExactly(1L, 2L);
     assertThat(readEntries("back")).containsExactly("b");
+    awaitResult(client.fork("back", "second"));
+    assertThat(listPositions("second")).containsExactly(1L);
   }
 
   @Test
@@ -61,6 +63,7 @@ final class ArchivedLifecycleScenarioTest extends ClusterScenario {
   @Test
   void forkOfATrimmedLogHasItsSnapshot() {
     awaitResult(client.fork("trimmed", "second"));
+    assertThat(readStart("second")).isEqualTo(LogStart.TRIMMED);
     assertThat(readEntries("second")).containsExactly("b");
     assertThat(awaitResult(client.getSnapshot("second")).orElseThrow().data())
         .isEqualTo(encode("base"));
