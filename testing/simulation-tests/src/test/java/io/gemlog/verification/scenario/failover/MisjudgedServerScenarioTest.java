@@ -1,0 +1,78 @@
+package io.gemlog.verification.scenario.failover;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.runtime.Settings;
+import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.scenario.TimedLoadScenario;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Faults that the detectors of silence and slowness misjudge. Times are simulated. */
+final class MisjudgedServerScenarioTest extends TimedLoadScenario {
+  private final ClusterNode first = cluster.getServer(2);
+  private final ClusterNode second = cluster.getServer(3);
+  private final Duration maxP99 = measureAppends(ofSeconds(1)).getLatency(99).multipliedBy(2);
+
+  MisjudgedServerScenarioTest() {
+    super(/* serverCount= */ 6, /* shardCount= */ 24, Settings.DEFAULTS);
+  }
+
+  @BeforeEach
+  void verifyAllServersAreMembers() {
+    assertThat(removedServerIds).isEmpty();
+  }
+
+  /** A collection that starts a marking takes 10 to 40 ms, and is not announced. */
+  @Test
+  @ExpectedToFail(
+      value = "an unannounced pause cannot be told from a failure",
+      withExceptions = AssertionError.class)
+  void briefPauseSuspendsNobody() {
+    first.getMachine().stallCpu(ofMillis(40));
+    runFor(ofSeconds(1));
+
+    assertThat(removedServerIds).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a shard lacks at most one slow member",
+      withExceptions = AssertionError.class)
+  void secondSlowServerStopsMatteringWithinOneSecond() {
+    delayOutput(first, ofMillis(50));
+    runFor(ofSeconds(1));
+    if (measureAppends(ofMillis(500)).getLatency(99).compareTo(maxP99) >= 0) {
+      throw new IllegalStateException(first + " still delays appends");
+    }
+
+    delayOutput(second, ofMillis(50));
+
+    assertLatencyRecoversWithinOneSecond();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a delay below slow-peer-delay is tolerated",
+      withExceptions = AssertionError.class)
+  void delayOf30MillisStopsMatteringWithinOneSecond() {
+    delayOutput(first, ofMillis(30));
+
+    assertLatencyRecoversWithinOneSecond();
+  }
+
+  private void delayOutput(ClusterNode server, Duration delay) {
+    simulation
+        .getMachines()
+        .forEach(target -> network.setExtraDelay(server.getMachine(), target, delay));
+  }
+
+  private void assertLatencyRecoversWithinOneSecond() {
+    runFor(ofSeconds(1));
+    assertThat(measureAppends(ofSeconds(2)).getLatency(99)).isLessThan(maxP99);
+  }
+}
