@@ -61,7 +61,7 @@ The measure is a sweep in the simulator: a primary is cut from all servers but o
 | A message at each tick until the commit | 0 of 120 | 2 of 180. The fence or the next cut came before the tick. |
 | **The same, and at once after the sync** (chosen) | Not run | 1 of 540 |
 
-It costs one message of a few bytes for each witness when a primary changes its copies. The witness keeps the fact in memory, so the commit remains the proof after its restart. This was not run on real processes.
+It costs one message of a few bytes for each witness when a primary changes its copies. The witness first kept the fact only in memory, and now [stores it](restarted-witness-without-a-commit.md). This was not run on real processes.
 
 **What remains.** If every witness is cut off as it is appointed, none has a segment, and no server but the primary can bound the commits. `UnreachedWitnessesScenarioTest` is expected to fail.
 

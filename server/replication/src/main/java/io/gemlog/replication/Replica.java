@@ -137,11 +137,6 @@ public final class Replica {
     return witnessReceiver;
   }
 
-  /** Returns whether this process is a witness, and knows that a primary has stored that. */
-  public boolean isAppointmentStored() {
-    return witnessReceiver.isAppointmentStored();
-  }
-
   public boolean isRunningMember() {
     return roleType == ReplicaRole.Type.PRIMARY || roleType == ReplicaRole.Type.BACKUP;
   }

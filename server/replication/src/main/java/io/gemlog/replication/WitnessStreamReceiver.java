@@ -24,9 +24,6 @@ final class WitnessStreamReceiver {
   /** The version that appointed this process, or 0 if it is no witness. */
   private long witnessVersion;
 
-  /** The latest {@link #witnessVersion} that a primary has reported as stored, or 0. */
-  private long storedWitnessVersion;
-
   private long epoch;
   private long streamId;
   private @Nullable Follower follower;
@@ -38,10 +35,6 @@ final class WitnessStreamReceiver {
 
   boolean isAppointed() {
     return witnessVersion != 0;
-  }
-
-  boolean isAppointmentStored() {
-    return isAppointed() && storedWitnessVersion == witnessVersion;
   }
 
   /** Ends the stream unless both the appointment and the epoch remain. */
@@ -68,7 +61,7 @@ final class WitnessStreamReceiver {
     if (message instanceof AppointmentStored stored) {
       if (stored.witnessVersion() == witnessVersion
           && sender.getMember().equals(replica.getConfiguration().getPrimary())) {
-        storedWitnessVersion = witnessVersion;
+        context.segments().markAppointmentStored(replica.getShard(), witnessVersion);
       }
       return true;
     }

@@ -121,7 +121,7 @@ public final class InventoryExchange {
         configuration.version(),
         getCommitBound(),
         context.storage().getFirstCompleteIncarnation(),
-        replica.isAppointmentStored(),
+        isAppointmentStored(),
         salvaging || replica.isUsable(),
         replica.getStorage().getCommitPosition(),
         replica.getStorage().getLastPosition(),
@@ -134,6 +134,12 @@ public final class InventoryExchange {
                             .omitPointsBefore(range.tail())
                             .admitsPosition(range.commit()))
             .toList());
+  }
+
+  private boolean isAppointmentStored() {
+    Witness witness = configuration.findWitness(context.self().serverId());
+    return witness != null
+        && context.segments().isAppointmentStored(configuration.shard(), witness.sinceVersion());
   }
 
   private CommitBound getCommitBound() {

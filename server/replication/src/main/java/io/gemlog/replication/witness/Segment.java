@@ -45,6 +45,7 @@ public final class Segment implements RecordLog {
   private static final LogName START_SEQUENCE = LogName.of("start-sequence");
   private static final LogName COMMIT_EPOCH = LogName.of("commit-epoch");
   private static final LogName COMMIT_SEQUENCE = LogName.of("commit-sequence");
+  private static final LogName APPOINTMENT_STORED = LogName.of("appointment-stored");
 
   private final int key;
   private final ShardStorage entries;
@@ -108,6 +109,24 @@ public final class Segment implements RecordLog {
   /** Returns whether the storage's commit point has stopped being that of the shard. */
   boolean isClosed() {
     return entries.getLogState(COMMIT_SEQUENCE).exists();
+  }
+
+  /**
+   * Adds that fact to the header. The transfer that carries it never completes, so it moves no
+   * commit point, and it ends with the next commit.
+   */
+  void markAppointmentStored() {
+    if (!isAppointmentStored() && !isClosed()) {
+      long sequence = entries.getCommitSequence() + 1;
+      beginTransfer(new Position(entries.getLastPosition().epoch(), sequence));
+      entries.addTransferPage(
+          new ChangePage(List.of(createField(sequence, APPOINTMENT_STORED, 0)), /* last= */ false));
+    }
+  }
+
+  /** Returns whether a primary has reported that its own disk has this appointment. */
+  boolean isAppointmentStored() {
+    return entries.getLogState(APPOINTMENT_STORED).exists();
   }
 
   private void beginTransfer(Position position) {

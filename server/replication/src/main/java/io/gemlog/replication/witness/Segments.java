@@ -82,6 +82,21 @@ public final class Segments {
                 segment.getWitnessVersion() == witness.sinceVersion() && segment.boundsCommits());
   }
 
+  /** Records that a primary has stored the appointment, if that has a segment. */
+  public void markAppointmentStored(int shard, long witnessVersion) {
+    List<Segment> segments = getSegments(shard);
+    if (!segments.isEmpty() && segments.getLast().getWitnessVersion() == witnessVersion) {
+      segments.getLast().markAppointmentStored();
+    }
+  }
+
+  public boolean isAppointmentStored(int shard, long witnessVersion) {
+    return getSegments(shard).stream()
+        .anyMatch(
+            segment ->
+                segment.getWitnessVersion() == witnessVersion && segment.isAppointmentStored());
+  }
+
   /**
    * Returns the segment that {@code stream} continues, or a new one. It returns null if no slot is
    * left, and the primary then replaces this witness.
@@ -103,6 +118,9 @@ public final class Segments {
       return null;
     }
     Segment segment = Segment.create(storage, slot, stream);
+    if (isAppointmentStored(stream.shard(), stream.witnessVersion())) {
+      segment.markAppointmentStored();
+    }
     if (!segments.isEmpty() && isEmptyAt(segments.getLast().getRange(), stream.commitPosition())) {
       storage.dropShard(segments.removeLast().getKey());
     }

@@ -1,0 +1,50 @@
+package io.gemlog.verification.scenario.witness;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.AppointmentStored;
+import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.scenario.ShardScenario;
+import org.junit.jupiter.api.Test;
+
+/** Every copy crashes before the first commit with a new witness, and the members stay down. */
+final class RestartedWitnessScenarioTest extends ShardScenario {
+  private final ClusterNode witness = listSpareServers().getFirst();
+
+  RestartedWitnessScenarioTest() {
+    super(/* serverCount= */ 4, SERVER_SETTINGS);
+  }
+
+  @Test
+  void witnessThatWasToldOfItsStoredAppointmentReopensTheShard() {
+    crashCopiesBeforeCommit();
+
+    assertEntries("a");
+    assertThat(append("b").lastEntryNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void witnessThatWasNotToldWaitsForAMember() {
+    messages.select(AppointmentStored.class).drop();
+    crashCopiesBeforeCommit();
+
+    runFor(ofSeconds(30));
+    assertThat(getConfiguration().fence()).isNotNull();
+    restart(backup1);
+    assertEntries("a");
+  }
+
+  private void crashCopiesBeforeCommit() {
+    var acknowledgments = messages.select(Acknowledge.class).from(backup1).drop();
+    crash(backup2);
+    waitForMembers(primary, backup1);
+    runFor(ofMillis(50));
+    assertThat(getConfiguration().findWitness(witness.getId())).isNotNull();
+    crash(primary, backup1, witness);
+    acknowledgments.stopDropping();
+    restart(backup2, witness);
+  }
+}
