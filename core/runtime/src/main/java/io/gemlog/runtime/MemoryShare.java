@@ -1,6 +1,8 @@
 package io.gemlog.runtime;
 
+import io.gemlog.protocol.Limits;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The parts of a node's one memory budget. Every cache, queue and buffer that a client or a peer
@@ -68,7 +70,19 @@ public enum MemoryShare {
   }
 
   public long getBytes(Settings settings) {
-    return Math.max(minBytes, (long) (percent * computeBytesPerPercent(settings.get(BUDGET))));
+    long budgetBytes = settings.get(BUDGET);
+    long totalMinBytes =
+        Stream.of(values()).mapToLong(share -> share.instanceCount * share.minBytes).sum();
+    if (budgetBytes < totalMinBytes) {
+      // The minimums apply to a server, and its partitions have equal parts of its budget.
+      // A frame arrives in parts, so unlike other messages it cannot exceed an idle share.
+      long floorBytes =
+          Math.max(
+              minBytes / settings.get(NodeSettings.PARTITIONS),
+              this == CLIENT_BUFFERS ? Limits.MAX_FRAME_BYTES : 0);
+      return Math.max(floorBytes, minBytes * budgetBytes / totalMinBytes);
+    }
+    return Math.max(minBytes, (long) (percent * computeBytesPerPercent(budgetBytes)));
   }
 
   /** Divides what the shares at their minimum leave of {@code budgetBytes} among the others. */
