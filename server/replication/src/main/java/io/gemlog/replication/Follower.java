@@ -138,7 +138,9 @@ final class Follower {
       if (context.streamBuffers().tryCharge(this, record.estimateBytes())) {
         bufferedRecords.add(record);
       }
-    } else if (sequence > matchedSequence + 1 || exceedsMemory(record)) {
+    } else if (sequence > matchedSequence + 1
+        || exceedsMemory(record)
+        || !storage.tryPrepareCommit(record)) {
       if (!interrupted) {
         LOGGER.debug(
             "Discarding the stream of shard={} from sequence={}", replica.getShard(), sequence);

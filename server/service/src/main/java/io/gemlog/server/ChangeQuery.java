@@ -191,6 +191,10 @@ final class ChangeQuery implements ReadCallback, ListingQueue.Listing {
   private void sendPage(ChangeSearch.Page page, long throughSequence) {
     List<ChangedLog> changes = new ArrayList<>(page.names().size());
     for (LogName name : page.names()) {
+      if (!shard.getStorage().tryLoadLogState(name)) {
+        refuseQuery(RefusalCode.UNAVAILABLE, ClientSession.describeUnreadableState(name));
+        return;
+      }
       LogState state = shard.getSealedLogs().getLogState(name);
       if (state.exists() || isDeletedSincePosition(name)) {
         changes.add(ChangedLog.of(name, state));

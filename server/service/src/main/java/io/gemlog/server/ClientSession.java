@@ -218,7 +218,7 @@ final class ClientSession implements ConnectionHandler {
       refuseRequest(write.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));
       return;
     }
-    ShardService shard = findShard(write.requestId(), getShard(write.name()));
+    ShardService shard = findShardOfLog(write.requestId(), write.name());
     if (shard != null) {
       shard.submitWrite(this, write);
     }
@@ -252,7 +252,7 @@ final class ClientSession implements ConnectionHandler {
       refuseRequest(read.requestId(), RefusalCode.INVALID, String.valueOf(e.getMessage()));
       return;
     }
-    ShardService shard = findShard(read.requestId(), getShard(read.name()));
+    ShardService shard = findShardOfLog(read.requestId(), read.name());
     if (shard != null) {
       new SnapshotQuery(this, shard, read).submitQuery();
     }
@@ -262,7 +262,7 @@ final class ClientSession implements ConnectionHandler {
     if (!checkName(read.requestId(), read.name())) {
       return;
     }
-    ShardService shard = findShard(read.requestId(), getShard(read.name()));
+    ShardService shard = findShardOfLog(read.requestId(), read.name());
     if (shard != null) {
       new ReadQuery(this, shard, read).submitQuery();
     }
@@ -272,7 +272,7 @@ final class ClientSession implements ConnectionHandler {
     if (!checkName(request.requestId(), request.name())) {
       return;
     }
-    ShardService shard = findShard(request.requestId(), getShard(request.name()));
+    ShardService shard = findShardOfLog(request.requestId(), request.name());
     if (shard != null) {
       new CursorQuery(this, shard, request).submitQuery();
     }
@@ -334,7 +334,7 @@ final class ClientSession implements ConnectionHandler {
       subscribeAtBackup(request, getShard(request.name()));
       return;
     }
-    ShardService shard = findShard(requestId, getShard(request.name()));
+    ShardService shard = findShardOfLog(requestId, request.name());
     if (shard != null) {
       shard.submitSubscription(this, request);
     }
@@ -354,7 +354,7 @@ final class ClientSession implements ConnectionHandler {
 
   private void subscribeAtBackup(Subscribe request, int shard) {
     Backup backup = findBackup(shard);
-    if (backup == null) {
+    if (backup == null || !backup.getStorage().tryLoadLogState(request.name())) {
       redirectRequest(request.requestId());
     } else if (checkRoute(request.requestId(), shard)) {
       Subscription subscription =
@@ -376,6 +376,20 @@ final class ClientSession implements ConnectionHandler {
 
   private int getShard(LogName name) {
     return view.getShardMap().getShard(name);
+  }
+
+  /** Like {@link #findShard}, and also refuses if the state of the log is unreadable. */
+  private @Nullable ShardService findShardOfLog(long requestId, LogName name) {
+    ShardService shard = findShard(requestId, getShard(name));
+    if (shard == null || shard.getStorage().tryLoadLogState(name)) {
+      return shard;
+    }
+    refuseRequest(requestId, RefusalCode.UNAVAILABLE, describeUnreadableState(name));
+    return null;
+  }
+
+  static String describeUnreadableState(LogName name) {
+    return "the disk fails to read the index page of log=" + name;
   }
 
   /** Returns the service of {@code shard} if this server is its primary, or refuses the request. */

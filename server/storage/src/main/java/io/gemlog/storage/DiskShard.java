@@ -177,6 +177,12 @@ final class DiskShard implements ShardStorage {
     return getAppliedState().logs.getState(name);
   }
 
+  /** A pending commit only adds a name to the memory, so this does not end its batch. */
+  @Override
+  public boolean tryLoadLogState(LogName name) {
+    return state.logs.tryLoadState(name);
+  }
+
   @Override
   public long getLogSequence(LogName name) {
     return getAppliedState().logs.getLastSequence(name);

@@ -118,6 +118,7 @@ public final class DiskStorage implements Storage {
     store = new Store(directory, workers, damage, recovery.checkpoint());
     readFailures = new ReadFailureMonitor(context.loop(), store);
     store.setDamageListener(readFailures::recordDamage);
+    state.logMemory.setReadFailureListener(readFailures::recordUnreadableNames);
     queries = new QueryExecutor(store, state.logMemory);
     entryReader = new EntryReader(context.loop(), settings, queries);
     nameCache = new NameCache(context.loop(), settings.get(StorageSettings.READ_CACHE_SIZE));

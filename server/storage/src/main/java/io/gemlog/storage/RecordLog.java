@@ -27,6 +27,11 @@ public interface RecordLog {
   /** Adds {@code record}, whose sequence must follow the last one, to the suffix. */
   void appendRecord(ShardRecord record);
 
+  /** Reads what the commit of {@code record} needs, and returns false if the disk fails. */
+  default boolean tryPrepareCommit(ShardRecord record) {
+    return true;
+  }
+
   /** Discards the uncommitted records above {@code sequence}, and lowers the durable sequence. */
   void truncateAfter(long sequence);
 

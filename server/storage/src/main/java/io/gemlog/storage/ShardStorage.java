@@ -8,6 +8,8 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
 import java.util.List;
@@ -73,6 +75,21 @@ public interface ShardStorage extends RecordLog {
 
   /** Returns whether a log exists. Unlike its state, that takes no file read for a deleted name. */
   boolean hasLog(LogName name);
+
+  /**
+   * Reads the state of a deleted name that has left the memory, and returns false if the disk
+   * fails. Any other use of that state would then stop the server.
+   */
+  boolean tryLoadLogState(LogName name);
+
+  @Override
+  default boolean tryPrepareCommit(ShardRecord record) {
+    if (record.change() instanceof LogChange change && !tryLoadLogState(change.name())) {
+      return false;
+    }
+    return record.slotChanges().isEmpty()
+        || record.slotChanges().stream().allMatch(slot -> tryLoadLogState(slot.name()));
+  }
 
   /** Returns all properties of a log, if memory holds them, or null. */
   @Nullable LogProperties findProperties(LogName name);

@@ -38,14 +38,25 @@ public record DeletedNames(
     void accept(IndexUpdate row) throws IOException;
   }
 
-  /** Returns the row of a name, or null. It may read one page, which blocks. */
-  public @Nullable IndexUpdate findRow(NameHasher.Fingerprint fingerprint) throws IOException {
+  /** Returns whether {@link #findRow} would read a page. */
+  public boolean mayContainName(NameHasher.Fingerprint fingerprint) {
+    return findPageIndex(fingerprint) >= 0;
+  }
+
+  /** Returns -1 if no page can have the name. */
+  private int findPageIndex(NameHasher.Fingerprint fingerprint) {
     int pageIndex =
         BinarySearch.findBoundary(
             0,
             pages.size(),
             index -> Long.compareUnsigned(pages.get(index).lastHigh, fingerprint.high()) < 0);
-    if (pageIndex == pages.size() || !mayContain(pageIndex, fingerprint)) {
+    return pageIndex < pages.size() && mayContain(pageIndex, fingerprint) ? pageIndex : -1;
+  }
+
+  /** Returns the row of a name, or null. It may read one page, which blocks. */
+  public @Nullable IndexUpdate findRow(NameHasher.Fingerprint fingerprint) throws IOException {
+    int pageIndex = findPageIndex(fingerprint);
+    if (pageIndex < 0) {
       return null;
     }
     for (ByteReader page = readPage(pageIndex, /* cached= */ true); page.hasRemaining(); ) {

@@ -54,12 +54,21 @@ public final class ReadFailureMonitor {
     damageNanos = nowNanos;
     earlierFileNames = store.getCheckpoint().getFileNames();
     if (recurrenceCount >= MIN_RECURRENCE_COUNT) {
-      if (!isFailing()) {
-        LOG.error("New data keeps being unreadable, now in file={}: replace the disk", run.name());
-        loop.schedule(PROBE_INTERVAL_NANOS, this::probeDisk);
-      }
-      remainingProbeCount = PROBE_COUNT;
+      startProbes("New data keeps being unreadable, now in file={}: replace the disk", run.name());
     }
+  }
+
+  /** No repair supplies the states of deleted names, so other servers must serve them. */
+  public void recordUnreadableNames(String fileName) {
+    startProbes("Can read neither copy of a page of deleted names in file={}", fileName);
+  }
+
+  private void startProbes(String messageFormat, String fileName) {
+    if (!isFailing()) {
+      LOG.error(messageFormat, fileName);
+      loop.schedule(PROBE_INTERVAL_NANOS, this::probeDisk);
+    }
+    remainingProbeCount = PROBE_COUNT;
   }
 
   private void probeDisk() {

@@ -7,6 +7,7 @@ import io.gemlog.storage.StorageSettings;
 import io.gemlog.storage.index.LogIndex;
 import io.gemlog.storage.property.PropertyCache;
 import io.gemlog.storage.run.DirectoryCache;
+import java.util.function.Consumer;
 
 /** What the {@link ShardLogs} of a server share. Owned by the loop. */
 public final class LogMemory {
@@ -27,6 +28,9 @@ public final class LogMemory {
   /** The filters of the evicted names take at most this part of the capacity, beside it. */
   private static final int FILTER_DIVISOR = 16;
 
+  final EvictedRowCache evictedRows = new EvictedRowCache();
+  Consumer<String> readFailureListener = _ -> {};
+
   private final MemoryAccount index;
   private final long maxDeletedBytes;
   private long deletedLogCount;
@@ -37,6 +41,11 @@ public final class LogMemory {
     index = new MemoryAccount(settings, StorageSettings.LOG_INDEX_SIZE);
     maxDeletedBytes = settings.get(StorageSettings.DELETED_NAMES_SIZE);
     properties = new PropertyCache(settings.get(StorageSettings.PROPERTY_CACHE_SIZE));
+  }
+
+  /** {@code listener} gets the name of a file in which a page of deleted names is unreadable. */
+  public void setReadFailureListener(Consumer<String> listener) {
+    readFailureListener = listener;
   }
 
   public MemoryAccount index() {

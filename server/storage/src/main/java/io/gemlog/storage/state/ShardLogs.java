@@ -147,10 +147,28 @@ public final class ShardLogs {
       return null;
     }
     try {
-      return deletedNames.findRow(fingerprint);
+      return memory.evictedRows.findRow(replicaId, deletedNames, fingerprint);
     } catch (IOException e) {
       throw new NodeFailureException(
           "can read neither copy of a page of file=" + deletedNames.fileName(), e);
+    }
+  }
+
+  /** Implements {@link ShardStorage#tryLoadLogState}. */
+  public boolean tryLoadState(LogName name) {
+    DeletedNames deletedNames = shared.deletedNames;
+    if (deletedNames == null) {
+      return true;
+    }
+    NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(name);
+    try {
+      if (index.getSequence(index.findSlot(fingerprint)) == 0) {
+        var _ = memory.evictedRows.findRow(replicaId, deletedNames, fingerprint);
+      }
+      return true;
+    } catch (IOException _) {
+      memory.readFailureListener.accept(deletedNames.fileName());
+      return false;
     }
   }
 

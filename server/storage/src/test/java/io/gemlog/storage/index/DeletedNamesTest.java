@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DeletedNamesTest {
   private static final int NAME_COUNT = 1_000;
@@ -118,6 +119,33 @@ final class DeletedNamesTest {
     fixture.waitUntil(() -> !fixture.machine.isRunning());
 
     assertThat(fixture.restartAfterPowerLoss().damaged()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a merge of the index files has no way to fail but to stop the server",
+      withExceptions = AssertionError.class)
+  void briefReadErrorDuringAMergeKeepsTheServerRunning() {
+    deleteLogs(0, NAME_COUNT);
+    fixture.commitReset(getName(NAME_COUNT), LogState.ofDeleted(NAME_COUNT));
+
+    fixture.disk.setAllReadsFailing(true);
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(fixture.machine.isRunning()).as("server runs").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each eviction merges all index files into a new one",
+      withExceptions = AssertionError.class)
+  void evictionOfOneNameRewritesNoOtherPages() {
+    deleteLogs(0, NAME_COUNT);
+    String file = getIndexFile();
+
+    deleteLogs(NAME_COUNT, NAME_COUNT + 1);
+
+    assertThat(fixture.listFiles(DataDirectory.INDEX_PREFIX)).contains(file);
   }
 
   /** Deletes each log at the entry number of its index, and waits for the eviction. */

@@ -1,0 +1,74 @@
+package io.gemlog.verification.scenario.disk;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gemlog.protocol.feed.FeedRequest;
+import io.gemlog.simulation.SimulatedProcess;
+import io.gemlog.storage.StorageSettings;
+import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.scenario.ShardScenario;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** A server's reads fail for a few seconds, after a deleted name has left its memory. */
+final class UnreadableDeletedNamesScenarioTest extends ShardScenario {
+  private static final String DELETED_LOG = "deleted";
+
+  private final String feedCursor;
+
+  UnreadableDeletedNamesScenarioTest() {
+    super(/* serverCount= */ 3, SERVER_SETTINGS.with(StorageSettings.DELETED_NAMES_SIZE, "0B"));
+    feedCursor =
+        awaitResult(
+                client.readChanges(FeedRequest.ofPrefix(DELETED_LOG).withCursor(FeedRequest.NOW)))
+            .cursor();
+    awaitResult(client.append(DELETED_LOG, encode("a")));
+    awaitResult(client.delete(DELETED_LOG));
+    append("b");
+    runFor(ofSeconds(30));
+  }
+
+  @Test
+  void anotherServerAnswersARead() {
+    assertThat(runDuringReadErrors(primary, () -> client.getLastEntryNumber(DELETED_LOG))).isOne();
+  }
+
+  @Test
+  void anotherServerAnswersTheChangeFeed() {
+    FeedRequest request = FeedRequest.ofPrefix(DELETED_LOG).withCursor(feedCursor);
+
+    assertThat(runDuringReadErrors(primary, () -> client.readChanges(request)).changes())
+        .hasSize(1);
+  }
+
+  @Test
+  void primaryContinuesTheNumbers() {
+    assertThat(runDuringReadErrors(primary, this::recreateLog)).isEqualTo(2);
+  }
+
+  @Test
+  void backupContinuesTheNumbers() {
+    assertThat(runDuringReadErrors(backup1, this::recreateLog)).isEqualTo(2);
+
+    forEachSoleMember(
+        () -> assertThat(awaitResult(client.getLastEntryNumber(DELETED_LOG))).isEqualTo(2));
+  }
+
+  private CompletableFuture<Long> recreateLog() {
+    return client.append(DELETED_LOG, encode("b")).thenApply(result -> result.lastEntryNumber());
+  }
+
+  private <T> T runDuringReadErrors(ClusterNode server, Supplier<CompletableFuture<T>> request) {
+    SimulatedProcess process = server.getMachine().getProcess();
+    server.getDisk().setAllReadsFailing(true);
+    CompletableFuture<T> result = request.get();
+    runFor(ofSeconds(3));
+    assertThat(result).isCompleted();
+    server.getDisk().setAllReadsFailing(false);
+
+    assertThat(process.getFailure()).isNull();
+    return awaitResult(result);
+  }
+}
