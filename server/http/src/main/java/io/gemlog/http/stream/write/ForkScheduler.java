@@ -3,8 +3,8 @@ package io.gemlog.http.stream.write;
 import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.HttpSettings;
 import io.gemlog.runtime.Settings;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +23,7 @@ public final class ForkScheduler {
 
   private final long limitBytes;
   private final long timeoutNanos;
-  private final SequencedSet<CompletableFuture<Void>> waiters = new LinkedHashSet<>();
+  private final Deque<CompletableFuture<Void>> waiters = new ArrayDeque<>();
   private long freePermitCount;
 
   /** The added entries of the forks that release their permits between pages. */
@@ -46,15 +46,17 @@ public final class ForkScheduler {
         .orTimeout(timeoutNanos, TimeUnit.NANOSECONDS)
         .exceptionally(
             _ -> {
-              removeWaiter(waiter);
+              removeExpiredWaiters();
               throw HttpError.ofOverloaded(
                   "the fork has waited beyond http-operation-timeout for others, whose pages may take bytes=%d, a quarter of http-buffer-size"
                       .formatted(limitBytes));
             });
   }
 
-  private synchronized void removeWaiter(CompletableFuture<Void> waiter) {
-    waiters.remove(waiter);
+  private synchronized void removeExpiredWaiters() {
+    while (!waiters.isEmpty() && waiters.getFirst().isDone()) {
+      var _ = waiters.removeFirst();
+    }
   }
 
   private synchronized void releasePermit() {
