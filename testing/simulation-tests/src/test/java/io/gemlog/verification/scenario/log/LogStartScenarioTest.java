@@ -2,6 +2,8 @@ package io.gemlog.verification.scenario.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.client.BackupClient;
+import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
@@ -72,6 +74,26 @@ final class LogStartScenarioTest extends ShardScenario {
     updateProperty("long", "x".repeat(2000));
     awaitResult(client.trim(LOG, 2));
     forEachSoleMember(() -> assertThat(readStart(LOG)).isEqualTo(LogStart.TRIMMED));
+  }
+
+  @Test
+  void backupOfVersion3GetsTheStart() {
+    awaitResult(client.trim(LOG, 2));
+    caller.machine().setMaxProtocolVersion(3);
+    network.resetConnections(caller.machine(), primary.getMachine());
+    LogSlice page =
+        awaitResult(
+            ((BackupClient) client).peekEntries(LOG, 1, 1, 1, /* includeProperties= */ true));
+    assertThat(LogStart.of(page.state())).isEqualTo(LogStart.TRIMMED);
+  }
+
+  @Test
+  void manageResolvesAnUnknownStart() {
+    awaitResult(client.trim(LOG, 2));
+    updateProperty(LogStart.KEY, LogStart.UNKNOWN.getValue());
+    assertThat(readStart(LOG)).isEqualTo(LogStart.UNKNOWN);
+    updateProperty(LogStart.KEY, LogStart.TRIMMED.getValue());
+    assertThat(readStart(LOG)).isEqualTo(LogStart.TRIMMED);
   }
 
   @Test
