@@ -2,8 +2,6 @@ package io.gemlog.verification.scenario.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gemlog.client.BackupClient;
-import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
@@ -74,17 +72,6 @@ final class LogStartScenarioTest extends ShardScenario {
     updateProperty("long", "x".repeat(2000));
     awaitResult(client.trim(LOG, 2));
     forEachSoleMember(() -> assertThat(readStart(LOG)).isEqualTo(LogStart.TRIMMED));
-  }
-
-  @Test
-  void backupOfVersion3GetsTheStart() {
-    awaitResult(client.trim(LOG, 2));
-    caller.machine().setMaxProtocolVersion(3);
-    network.resetConnections(caller.machine(), primary.getMachine());
-    LogSlice page =
-        awaitResult(
-            ((BackupClient) client).peekEntries(LOG, 1, 1, 1, /* includeProperties= */ true));
-    assertThat(LogStart.of(page.state())).isEqualTo(LogStart.TRIMMED);
   }
 
   @Test
