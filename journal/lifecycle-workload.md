@@ -33,11 +33,16 @@ The model follows the manual, but is not independent of the code: its author, a 
 
 Races make the list vary. With 25 operations a phase instead of 20, L3 showed in seed 8, L4 in 1, 7, 10, 14 and 16, L5 in 2 and 11, and L8 in 4 and 15.
 
+## Results after the fixes
+
+400 further seeds ran in 28 runs, on three commits. Three seeds failed, each for an error of the model that is listed below, and the runs of 4033 and 5007 passed once it was corrected. A run took 80 to 138 s on a busy machine, with two or three at once on at most eight cores. CI's seeds passed three times on two cores of that machine, in 129 to 145 s.
+
 ## What went wrong
 
 - The first version showed L5 in one of 48 seeds, and in none of CI's. A source rarely had enough bytes for a copy of several writes, so the operation now appends them first.
 - It also missed a bug of the fixes. A trim of a log with many fork links left its start `unknown`, and a later fork lacked the trimmed content without an error. That was found by reading, and confirmed with a script. The forks had pushed their source out of the five names in use, so nothing wrote to it again. The workload now does, and compares `Gemlog-Log-Start`. Seeds 1, 13 and 15 then showed the bug on the code before its fix.
 - The model expected 404 for the `DELETE` of a name with an unfinished copy, and seed 1007 got 204. The server is right: the request discards the copy, and a refusal must have no effect.
-- It also expected `maxLogs=0` to refuse a log that replaces an unfinished copy, and seed 4033 got 201. The copy counts already, so the count does not grow.
+- It also expected `maxLogs=0` to refuse a log that replaces an unfinished copy, and seeds 4033 and 6025 got 201. The copy counts already, so the count does not grow.
+- After a `DELETE` of an unfinished copy, seed 5007 saw the copy's last number as the next log's `Gemlog-Created-After`, as after any delete. No read shows that number beforehand, so the workload now creates no log there.
 - A refused connection first counted as the answer to a write, so many writes during a crash tested nothing. The client now takes the next server.
 - Every failed change of a quota was repeated, so a malformed query looked like a hang. Only the expected results are repeated now.

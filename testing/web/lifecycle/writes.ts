@@ -115,8 +115,8 @@ export function drawDeletion(context: WriteContext): Write {
   if (!log.unfinishedFork) {
     return write;
   }
-  // It succeeds if it discards an unfinished copy, and no read shows whether it has.
-  const discarded = { ...log, unfinishedFork: model.NO_RESUMABLE_FORK };
+  // It deletes an unfinished copy like a log, whose last number no read has shown.
+  const discarded = { ...log, undetermined: true };
   return { ...write, successStates: [discarded], interruptedState: discarded };
 }
 
