@@ -31,4 +31,6 @@ The shard needs `admin reopen` also if the right disks return later, as after a 
 
 If the one lost server of three had continued as the only member, and the controllers were rolled back, the disks equal those after a power cut. Its entry numbers are reused.
 
+A tester of this fix (a model) showed the same with five servers, where the lost server had since gained two new members that start late. The model has only three. The shard should stay frozen until every other server has shown its view, which was not built: it lets any stopped server block the shards of a lost disk, and needs its own seeds. `MovedShardViewScenarioTest` is expected to fail.
+
 **Tests.** `LostViewsScenarioTest`; `reboots.pml` with `LOST=2` (479,359 states), and its rules `TWO_LOST_VIEWS` and `LAST_VIEW`.

@@ -61,11 +61,12 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
 
   void submitQuery() {
     // Only the backup commands list deleted names.
-    if (request.includeDeleted() && session.getProtocolVersion() < 3) {
+    if (request.includeDeleted() && session.getProtocolVersion() < 4) {
       session.refuseRequest(
           request.requestId(),
           RefusalCode.INVALID,
-          "a backup with protocolVersion=2 would lack the snapshots, quotas and revocations: upgrade the gemlog command");
+          "a backup with protocolVersion=%d would lack parts of the logs: upgrade the gemlog command"
+              .formatted(session.getProtocolVersion()));
     } else if (session.getQueries().admitQuery(CHARGED_BYTES)) {
       shard.confirmRead(this);
     } else {

@@ -77,6 +77,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupCommandTest {
   private static final LogProperties CLOSED = LogProperties.of(Map.of("closed", "true"));
@@ -616,10 +618,11 @@ class BackupCommandTest {
         .containsExactly("kept");
   }
 
-  @Test
-  void commandOfVersion2CannotListTheNamesToExport() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void earlierCommandCannotListTheNamesToExport(int protocolVersion) throws IOException {
     try (RawConnection connection = RawConnection.open(source.getServer(1).getAddress())) {
-      connection.send(new Hello(2, source.getClusterId(), Role.CLIENT, 1, 0, 0, ""));
+      connection.send(new Hello(protocolVersion, source.getClusterId(), Role.CLIENT, 1, 0, 0, ""));
       connection.receive(Hello.class);
       connection.send(
           new ListLogs(1, 0, "", null, 1, /* includeDeleted= */ true, /* sortedAfter= */ null));
