@@ -6,7 +6,7 @@
 
   <groupId>io.gemlog</groupId>
   <artifactId>gemlog-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A replicated append-only log server for millions of small logs.</description>
 

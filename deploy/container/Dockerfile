@@ -1,5 +1,5 @@
 # From the root of a checkout, after "./mvnw package":
-#   docker build --file deploy/container/Dockerfile --tag gemlog:0.3.0 .
+#   docker build --file deploy/container/Dockerfile --tag gemlog:0.4.0 .
 FROM eclipse-temurin:25-jre
 ADD target/gemlog-*.tar.gz /opt/
 RUN mv /opt/gemlog-* /opt/gemlog \

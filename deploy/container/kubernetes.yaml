@@ -61,7 +61,7 @@ spec:
                 matchLabels: { app: gemlog-controller }
       containers:
         - name: controller
-          image: gemlog:0.3.0
+          image: gemlog:0.4.0
           args: [controller]
           envFrom:
             - configMapRef: { name: gemlog }
@@ -144,7 +144,7 @@ spec:
                 matchLabels: { app: gemlog-server }
       containers:
         - name: server
-          image: gemlog:0.3.0
+          image: gemlog:0.4.0
           args: [server]
           envFrom:
             - configMapRef: { name: gemlog }
