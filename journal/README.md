@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each design decision, with the options, their measurements and the failures, and one for each bug, whose file is named after its row: `N11-*.md`. The decisions are listed here. An entry describes the code of its time; [the manual](../README.md#documentation) describes the present.
+One entry for each design decision, with the options, their measurements and the failures, and one for each bug, whose file is named after its subject. The decisions are listed here. An entry describes the code of its time; [the manual](../README.md#documentation) describes the present.
 
 ## Replication and recovery
 
@@ -18,7 +18,10 @@ One entry for each design decision, with the options, their measurements and the
 - [Snapshots, versions and retention](snapshots.md)
 - [The writer fence](writer-fence.md)
 - [Forks](forks.md)
+- [Storing whether a log is trimmed](log-start.md)
+- [What an unfinished fork does to its name](unfinished-forks.md)
 - [Grants, revocation, quotas and deleting a prefix](tenants.md)
+- [Testing a token where the work happens](token-checks-at-the-work.md)
 - [A paused server accepted a revoked token](revocation-at-a-paused-server.md)
 - [A forced recovery reopened a superseded configuration](superseded-configuration.md)
 - [Recovery points and damage repair](recovery-points.md)
@@ -32,6 +35,8 @@ One entry for each design decision, with the options, their measurements and the
 - [One throttle for transfers](transfer-pacing.md)
 - [Restart of the whole cluster](cluster-restart.md)
 - [One wrong clock](cluster-clock.md)
+- [Two bounds of the time](time-bounds.md)
+- [Rebooted controllers, and disks that cannot show their views](lost-views.md)
 - [A protocol that can change](protocol-versions.md)
 - [Upgrading by stop-all, start-all](offline-upgrade.md)
 
@@ -68,6 +73,7 @@ One entry for each design decision, with the options, their measurements and the
 - [A ramp for the primaries of a new process](handoff-ramp.md)
 - [Planned changes](planned-changes.md)
 - [Overload](overload.md)
+- [Bulk work that still delays other clients](bulk-work-that-delays-others.md)
 - [Credit and one fair scheduler](flow-control.md)
 - [One memory budget](memory-budget.md)
 - [Large messages](large-messages.md)
@@ -80,6 +86,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Properties and producers](properties.md)
 - [Producers are decided at the primary](producers-at-the-primary.md)
 - [A TTL that continues across primaries](replicated-ttl.md)
+- [Timers as a cache of deadlines](expiry-scans.md)
 - [Listing](listing.md)
 - [The change feed](change-feed.md)
 - [Erasure](erasure.md)
@@ -96,6 +103,7 @@ One entry for each design decision, with the options, their measurements and the
 
 - [Baseline](baseline.md)
 - [Figures of earlier builds](earlier-figures.md)
+- [What the fixes of 0.4.0 cost](cost-of-the-0-4-fixes.md)
 - [A fair comparison with BookKeeper](peer-comparison.md)
 - [The load generator and its checker](benchmark-method.md)
 - [Tails of the other workloads](breadth-workloads.md)
@@ -125,6 +133,7 @@ One entry for each design decision, with the options, their measurements and the
 - [The cost of a browser tab](browser-tabs.md)
 - [Hedged writes in the browser](hedged-writes.md)
 - [Late duplicates of the browser client's writes](late-duplicate-writes.md)
+- [An id for every write](write-ids.md)
 - [Telling a viewer that its server has failed](server-watches.md)
 - [Many tabs that open at once](opening-storms.md)
 - [What an idle tab costs](idle-tabs.md)
@@ -135,6 +144,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Edits that survive a reload](offline-edits.md)
 - [Opening a Yjs document from a snapshot](yjs-snapshots.md)
 - [Four ways in which the Yjs provider did not save or show an edit](yjs-unsaved-edits.md)
+- [One record of what is saved](yjs-save-record.md)
+- [Knowing that a Yjs document is whole](yjs-whole-documents.md)
 - [A read that is not live returns everything](complete-reads.md)
 - [Bounded, backward and timed reads](reads-by-time.md)
 - [Where security lives](security.md)
@@ -148,6 +159,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Checking the browser client from its promises](browser-check.md)
 - [Histories under suspensions and splits](histories-under-suspensions-and-splits.md)
 - [The promise check of 0.3.0](promise-check.md)
+- [A model-checked workload of a log's lifecycle](lifecycle-workload.md)
+- [A seeded test of `saved` in Chromium](yjs-save-invariant.md)
 - [Applications built from the manual](applications-from-the-manual.md)
 - [Assumptions about libraries and platforms](library-assumptions.md)
 - [Intermittent failures and the duration of CI](continuous-integration.md)

@@ -51,8 +51,8 @@ These eight histories have 149 faults, 1,332 drills, 2.9 million acknowledged ap
 
 | Find | Evidence | State |
 |---|---|---|
-| A browser's live change feed stalls without an error while its server is cut from its peers, but reaches clients | For the whole 12 s, in 4 of 4 cuts; 73 ms without the cut. Subscriptions to logs moved within 2.4 s. Nothing is skipped afterwards. | [Open](../docs/known-issues.md) |
-| A browser client keeps the timeouts of repeated failures, up to 16 times as long, until it reconnects | Saves on such a server waited 7 s and 15 s in two histories. In a script, 35 s after eight lost connections, one of 20 clients waited 11.3 s and the others up to 3.2 s; 19 controls waited up to 1.6 s. That is a weak repetition, and the cause is inferred from the code. | [Open](../docs/known-issues.md) |
+| A browser's live change feed stalls without an error while its server is cut from its peers, but reaches clients | For the whole 12 s, in 4 of 4 cuts; 73 ms without the cut. Subscriptions to logs moved within 2.4 s. Nothing is skipped afterwards. | [Open](../README.md#known-issues) |
+| A browser client keeps the timeouts of repeated failures, up to 16 times as long, until it reconnects | Saves on such a server waited 7 s and 15 s in two histories. In a script, 35 s after eight lost connections, one of 20 clients waited 11.3 s and the others up to 3.2 s; 19 controls waited up to 1.6 s. That is a weak repetition, and the cause is inferred from the code. | [Open](../README.md#known-issues) |
 | An acknowledgment reported two copies although a spare server ran | 11 acknowledgments, all within a minute after an outage that had cost a copy. A retry reports the smallest copy set that the shard still lists. That fits the handoffs beside them, but the record does not show which writes were retries. | The manual now says that it is a lower bound |
 
 The first run's last repair was not seen within its 150 s: that check then counted moving shards as degraded, and splits never stopped. The cluster was at full strength.

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controllers may lack decisions, and disks that could show them are gone. */
 final class LostViewsScenarioTest extends DiskExchangeScenario {
@@ -32,6 +33,22 @@ final class LostViewsScenarioTest extends DiskExchangeScenario {
 
     assertUnavailable();
     assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin reopen 0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the wait for an operator outlasts the return of the disks",
+      withExceptions = AssertionError.class)
+  void remountingTwoVolumesAfterAPowerCutNeedsNoOperator() {
+    List<ClusterNode> unmounted = List.of(primary, backup1);
+    cluster.getNodes().forEach(this::powerOff);
+    List<Snapshot> volumes = copyDisks(unmounted);
+    wipe(primary, backup1);
+    startNodes(cluster.getNodes());
+
+    restartOnDisks(unmounted, volumes);
+
+    assertThat(awaitResult(cluster.getAdmin().getStatus()).blockedShards()).isEmpty();
   }
 
   @Test
