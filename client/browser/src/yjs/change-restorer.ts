@@ -127,8 +127,12 @@ export class ChangeRestorer {
     const { client, binding, isLoaded } = this.context;
     this.hasLoaded ||= isLoaded();
     const records = this.undecidedRecords;
+    const needsLoad =
+      !isLoaded() && records?.some((record) => record.unverifiedDeletions);
     const mayWait =
-      (binding.createdAfter === undefined || this.bootstrapId === undefined) &&
+      (binding.createdAfter === undefined ||
+        this.bootstrapId === undefined ||
+        needsLoad) &&
       !this.isOverdue &&
       client.getStatus().state !== "offline";
     if (!records || (records.length > 0 && mayWait)) {

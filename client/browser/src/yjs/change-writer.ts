@@ -8,8 +8,10 @@ import {
 import { backUpRecords, listBackups, removeBackups } from "./unload-backup.js";
 
 /** An update that is in the database, or about to be. */
-export interface StoredChange {
-  update: Uint8Array;
+export interface StoredChange extends Pick<
+  ChangeRecord,
+  "update" | "unverifiedDeletions"
+> {
   /** Absent until its first write. */
   key?: ChangeKey;
 }
@@ -151,6 +153,7 @@ export class ChangeWriter {
       ...identity,
       key: change.key,
       update: change.update,
+      unverifiedDeletions: change.unverifiedDeletions,
       storedMillis: Date.now(),
     };
   }

@@ -1,7 +1,7 @@
 import * as Y from "yjs";
 
 /** Clock ranges by client. Yjs has this structure only under the name of a delete set. */
-type RangeSet = Y.Snapshot["ds"];
+export type RangeSet = Y.Snapshot["ds"];
 
 /** Identifies all changes of a document, including those that wait for a predecessor. */
 export interface ContentRanges {
@@ -36,6 +36,35 @@ export function getContentRanges({ store }: Y.Doc): ContentRanges {
 
 export function includesRanges(outer: RangeSet, inner: RangeSet): boolean {
   return Y.equalDeleteSets(outer, Y.mergeDeleteSets([outer, inner]));
+}
+
+/** The ranges of each client in `removed` must be sorted and disjoint. */
+export function subtractRanges(ranges: RangeSet, removed: RangeSet): RangeSet {
+  const result = Y.createDeleteSet();
+  for (const [client, clientRanges] of Y.mergeDeleteSets([ranges]).clients) {
+    const holes = removed.clients.get(client) ?? [];
+    const remaining: typeof clientRanges = [];
+    let index = 0;
+    for (const range of clientRanges) {
+      const endClock = range.clock + range.len;
+      let { clock } = range;
+      while (clock < endClock) {
+        const hole = holes[index];
+        if (hole && hole.clock <= clock) {
+          clock = Math.max(clock, hole.clock + hole.len);
+          index += clock <= endClock ? 1 : 0;
+        } else {
+          const len = Math.min(endClock, hole?.clock ?? Infinity) - clock;
+          remaining.push({ clock, len });
+          clock += len;
+        }
+      }
+    }
+    if (remaining.length > 0) {
+      result.clients.set(client, remaining);
+    }
+  }
+  return result;
 }
 
 export function includesContent(

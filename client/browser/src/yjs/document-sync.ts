@@ -17,6 +17,7 @@ import {
 import { encodeState } from "./snapshot-format.js";
 import { SnapshotPublisher } from "./snapshot-publisher.js";
 import { StartCheck } from "./start-check.js";
+import { getUnverifiedDeletions } from "./unverified-deletions.js";
 import {
   applyState,
   applyUpdates,
@@ -216,6 +217,12 @@ export class DocumentSync {
     this.read = read;
     if (snapshot) {
       this.bindLog(snapshot);
+      if (start.trust === "unchecked") {
+        getUnverifiedDeletions(context.binding).addRanges(
+          start.stored.getRanges().deletions,
+          context.doc,
+        );
+      }
       this.runTransaction(() => applyState(context.doc, snapshot.state));
     }
     return read;

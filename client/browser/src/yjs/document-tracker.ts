@@ -7,6 +7,7 @@ import {
   disableFormattingCleanup,
 } from "./document-hooks.js";
 import { RemovedDocument, type Destination } from "./removed-document.js";
+import { getUnverifiedDeletions } from "./unverified-deletions.js";
 import type { QueuedUpdate } from "./update-queue.js";
 
 export interface TrackedProvider {
@@ -336,7 +337,10 @@ export class DocumentTracker {
     if (retained.destination) {
       const { log, binding, source } = retained.destination;
       this.source.bootstrapId ??= source.bootstrapId;
-      this.bindLog(log, binding.createdAfter);
+      getUnverifiedDeletions(this.bindLog(log, binding.createdAfter)).addRanges(
+        getUnverifiedDeletions(binding).ranges,
+        this.doc,
+      );
     }
     // Without an origin, an UndoManager would take everybody's content for one edit of this user.
     const applyState = () => Y.applyUpdate(this.doc, retained.update, this);

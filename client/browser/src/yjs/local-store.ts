@@ -7,6 +7,10 @@ import { ChangeRestorer, type RestorerContext } from "./change-restorer.js";
 import { ChangeWriter, type StoredChange } from "./change-writer.js";
 import { isIntegrated } from "./content-ranges.js";
 import type { Context } from "./context.js";
+import {
+  getUnverifiedDeletions,
+  omitDeletions,
+} from "./unverified-deletions.js";
 
 /** After this long without a save, the document is stored too, so that it opens without a server. */
 const CHECKPOINT_DELAY_MILLIS = 1000;
@@ -93,7 +97,10 @@ export class LocalStore {
   /** `update` has the current version of the progress. */
   addUpdate(update: Uint8Array): void {
     if (!this.controller.signal.aborted) {
-      const change = { update, version: this.context.progress.version };
+      const change = {
+        ...this.createChange(update),
+        version: this.context.progress.version,
+      };
       this.changes.push(change);
       this.writer.addChange(change);
     }
@@ -144,6 +151,28 @@ export class LocalStore {
     }
   }
 
+  private createChange(update: Uint8Array): StoredChange {
+    const unverified = getUnverifiedDeletions(this.context.binding);
+    return { update, unverifiedDeletions: unverified.findInUpdate(update) };
+  }
+
+  /** Returns the update to apply. Before the load, the document needs its unverified deletions for display. */
+  private prepareUpdate({
+    update,
+    unverifiedDeletions,
+  }: StoredChange): Uint8Array {
+    const { doc, binding, isLoaded } = this.context;
+    Y.decodeUpdate(update); // Yjs would apply the start of a corrupt one.
+    if (unverifiedDeletions) {
+      const { ds } = Y.decodeUpdate(unverifiedDeletions);
+      if (isLoaded()) {
+        return omitDeletions(update, ds);
+      }
+      getUnverifiedDeletions(binding).addRanges(ds, doc);
+    }
+    return update;
+  }
+
   private listChanges(): StoredChange[] {
     return this.checkpoint ? [this.checkpoint, ...this.changes] : this.changes;
   }
@@ -166,13 +195,14 @@ export class LocalStore {
     }
   }
 
-  private applyRecord({ key, update }: ChangeRecord): void {
+  private applyRecord(record: ChangeRecord): void {
     const { doc, progress, isLoaded, onPendingUpdate, onError } = this.context;
     if (this.controller.signal.aborted) {
       return; // An observer has destroyed the provider.
     }
+    let update: Uint8Array;
     try {
-      Y.decodeUpdate(update); // Yjs would apply the start of a corrupt one.
+      update = this.prepareUpdate(record);
     } catch (error) {
       return onError(toError(error));
     }
@@ -190,7 +220,7 @@ export class LocalStore {
     } else if (isPending) {
       onPendingUpdate(update);
     }
-    this.changes.push({ key, update, version: progress.version });
+    this.changes.push({ ...record, version: progress.version });
   }
 
   private removeSavedChanges(): void {
@@ -257,7 +287,9 @@ export class LocalStore {
       return;
     }
     this.removeAllChanges();
-    this.checkpoint = { update: Y.encodeStateAsUpdate(this.context.doc) };
+    this.checkpoint = this.createChange(
+      Y.encodeStateAsUpdate(this.context.doc),
+    );
     this.isCheckpointStale = false;
     this.writer.addChange(this.checkpoint);
   }

@@ -1,5 +1,6 @@
 import * as encoding from "lib0/encoding";
 import * as Y from "yjs";
+import type { RangeSet } from "./content-ranges.js";
 
 type Struct = ReturnType<typeof Y.decodeUpdate>["structs"][number];
 
@@ -34,7 +35,10 @@ export function extractDeletions(update: Uint8Array): Uint8Array {
 }
 
 /** The structs of each client must be adjacent, and without a gap. */
-function encodeStructs(structs: Struct[]): Uint8Array {
+export function encodeStructs(
+  structs: Struct[],
+  deletions: RangeSet = Y.createDeleteSet(),
+): Uint8Array {
   const structsByClient = new Map<number, Struct[]>();
   for (const struct of structs) {
     const clientStructs = structsByClient.get(struct.id.client) ?? [];
@@ -49,7 +53,15 @@ function encodeStructs(structs: Struct[]): Uint8Array {
     encoding.writeVarUint(encoder.restEncoder, clientStructs[0]!.id.clock);
     clientStructs.forEach((struct) => struct.write(encoder, 0));
   }
-  encoding.writeVarUint(encoder.restEncoder, 0); // The number of clients with deletions.
+  encoding.writeVarUint(encoder.restEncoder, deletions.clients.size);
+  for (const [client, ranges] of deletions.clients) {
+    encoding.writeVarUint(encoder.restEncoder, client);
+    encoding.writeVarUint(encoder.restEncoder, ranges.length);
+    for (const { clock, len } of ranges) {
+      encoder.writeDsClock(clock);
+      encoder.writeDsLen(len);
+    }
+  }
   return encoder.toUint8Array();
 }
 

@@ -6,6 +6,10 @@ import { readTrustedContent } from "./document-reader.js";
 import { EMPTY_ENTRY } from "./entry-format.js";
 import { RestartError, type ReadStart } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
+import {
+  getUnverifiedDeletions,
+  type UnverifiedDeletions,
+} from "./unverified-deletions.js";
 
 /**
  * Compares a document that was opened from an `unchecked` start with the entries which that start
@@ -25,15 +29,41 @@ export class StartCheck {
   /** Follows each page once the document is loaded. */
   recordPage(): void {
     const { trust, stored } = this.start;
-    if (
-      !this.started &&
-      trust === "unchecked" &&
-      stored.baseEntryNumber !== undefined
-    ) {
+    if (!this.started && stored.baseEntryNumber !== undefined) {
       this.started = true;
-      void this.checkRepeatedly();
+      if (trust === "unchecked") {
+        void this.checkRepeatedly();
+      } else if (!this.unverified.isEmpty()) {
+        this.unverified.removeRanges(stored.getRanges().deletions);
+        if (trust === "proved") {
+          void this.endIfDeletionsRemain();
+        }
+      }
     }
     this.onPage?.();
+  }
+
+  private get unverified(): UnverifiedDeletions {
+    return getUnverifiedDeletions(this.context.binding);
+  }
+
+  /** Yjs cannot undo the deletions of a snapshot that has been replaced since. The unsaved edits go first. */
+  private async endIfDeletionsRemain(): Promise<void> {
+    const { log, progress, signal, onFinalError } = this.context;
+    const hasWrongDeletions = () =>
+      !signal.aborted &&
+      !this.unverified.isEmpty() &&
+      !this.start.stored.hasDeletions(this.unverified.ranges);
+    if (hasWrongDeletions()) {
+      while (progress.hasUnsavedChanges() && !signal.aborted) {
+        await progress.waitUntilSaved().catch(() => undefined); // A rejection aborts `signal`.
+      }
+      if (hasWrongDeletions()) {
+        onFinalError(
+          createWrongSnapshotError(`an earlier snapshot of log=${log}`),
+        );
+      }
+    }
   }
 
   private async checkRepeatedly(): Promise<void> {
@@ -61,24 +91,25 @@ export class StartCheck {
     }
     context.signal.throwIfAborted();
     const trustedRanges = trusted.stored.getRanges();
+    this.unverified.removeRanges(trustedRanges.deletions);
     const hasSurplus = isSurplusProved(trusted, trustedRanges, ranges);
     if (hasSurplus && !trusted.stored.hasNewGap()) {
       await this.replaceSnapshot(trusted).catch(() => undefined); // A viewer cannot.
       context.onFinalError(
-        new RejectedError(
-          "wrong-snapshot",
-          `the snapshot at entryNumber=${start.snapshot?.entryNumber} of log=${context.log} has changes that are in no entry: open the document again, in a new Y.Doc`,
+        createWrongSnapshotError(
+          `the snapshot at entryNumber=${start.snapshot?.entryNumber} of log=${context.log}`,
         ),
       );
     } else if (
       hasSurplus ||
       !includesContent(stored.getRanges(), trustedRanges)
     ) {
-      // Later entries may depend on the surplus, which the next load appends.
+      // Later entries may depend on the surplus, whose insertions the next load appends.
       this.onRestart(new RestartError());
     } else {
       start.trust = trusted.trust;
       context.onStateChange();
+      await this.endIfDeletionsRemain();
     }
   }
 
@@ -97,6 +128,13 @@ export class StartCheck {
       options,
     );
   }
+}
+
+function createWrongSnapshotError(description: string): Error {
+  return new RejectedError(
+    "wrong-snapshot",
+    `${description} has changes that are in no entry: open the document again, in a new Y.Doc`,
+  );
 }
 
 /** Beside an unproved start, further content may be what that start lacks. */

@@ -6,7 +6,9 @@ import {
   getContentRanges,
   includesContent,
   includesRanges,
+  subtractRanges,
   type ContentRanges,
+  type RangeSet,
 } from "./content-ranges.js";
 import {
   decodeEntry,
@@ -161,13 +163,20 @@ export class StoredDocument {
   }
 
   /** Includes the updates of `local` that wait for a predecessor. */
-  hasDocument(local: Y.Doc): boolean {
-    return includesContent(this.getRanges(), getContentRanges(local));
+  hasDocument(local: Y.Doc, ignoredDeletions: RangeSet): boolean {
+    const { insertions, deletions } = getContentRanges(local);
+    return includesContent(this.getRanges(), {
+      insertions,
+      deletions: subtractRanges(deletions, ignoredDeletions),
+    });
   }
 
   /** Returns an update with what `local` has and the log lacks, if there is anything. */
-  findMissingUpdate(local: Y.Doc): Uint8Array | undefined {
-    return this.hasDocument(local)
+  findMissingUpdate(
+    local: Y.Doc,
+    ignoredDeletions: RangeSet,
+  ): Uint8Array | undefined {
+    return this.hasDocument(local, ignoredDeletions)
       ? undefined
       : Y.encodeStateAsUpdate(local, Y.encodeStateVector(this.doc));
   }
@@ -177,13 +186,17 @@ export class StoredDocument {
   }
 
   /** Returns whether the log would have all of `local` after the append of `updates`. */
-  isCompletedBy(updates: UpdateItem[], local: Y.Doc): boolean {
+  isCompletedBy(
+    updates: UpdateItem[],
+    local: Y.Doc,
+    ignoredDeletions: RangeSet,
+  ): boolean {
     const copy = new StoredDocument(this.gcOptions);
     copy.applyInGroups([
       { update: Y.encodeStateAsUpdate(this.doc) },
       ...updates,
     ]);
-    return copy.hasDocument(local);
+    return copy.hasDocument(local, ignoredDeletions);
   }
 
   private hasClock(client: number, clock: number): boolean {

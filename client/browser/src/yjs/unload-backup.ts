@@ -15,11 +15,18 @@ export function backUpRecords(records: ChangeRecord[]): void {
   let remainingBytes = MAX_BACKUP_BYTES;
   accessStorage((storage) => {
     for (const record of records) {
-      if (record.update.length <= remainingBytes) {
-        remainingBytes -= record.update.length;
+      const { update, unverifiedDeletions } = record;
+      const sizeBytes = update.length + (unverifiedDeletions?.length ?? 0);
+      if (sizeBytes <= remainingBytes) {
+        remainingBytes -= sizeBytes;
         storage.setItem(
           formatItemName(record),
-          JSON.stringify({ ...record, update: toBase64(record.update) }),
+          JSON.stringify({
+            ...record,
+            update: toBase64(update),
+            unverifiedDeletions:
+              unverifiedDeletions && toBase64(unverifiedDeletions),
+          }),
         );
       }
     }
@@ -36,9 +43,15 @@ export function listBackups(log?: string): ChangeRecord[] {
       .map((name) => {
         const item = JSON.parse(storage.getItem(name)!) as Omit<
           ChangeRecord,
-          "update"
-        > & { update: string };
-        return { ...item, update: fromBase64(item.update) };
+          "update" | "unverifiedDeletions"
+        > & { update: string; unverifiedDeletions?: string };
+        return {
+          ...item,
+          update: fromBase64(item.update),
+          unverifiedDeletions: item.unverifiedDeletions
+            ? fromBase64(item.unverifiedDeletions)
+            : undefined,
+        };
       }),
   );
   return records ?? [];

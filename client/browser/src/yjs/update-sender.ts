@@ -2,12 +2,17 @@ import { hasCode, toError, TrimmedError } from "../errors.js";
 import { MAX_BODY_BYTES } from "../http-api.js";
 import { sleep } from "../timing.js";
 import type { Entry } from "../types.js";
+import type { RangeSet } from "./content-ranges.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { omitDeletedContent } from "./deleted-content.js";
 import { tryAdvanceBase } from "./document-reader.js";
 import { encodeEntry } from "./entry-format.js";
 import { splitUpdate } from "./split-update.js";
 import type { StoredDocument } from "./stored-document.js";
+import {
+  getUnverifiedDeletions,
+  omitDeletions,
+} from "./unverified-deletions.js";
 import type { QueuedUpdate, UpdateQueue } from "./update-queue.js";
 
 const MAX_BATCH_BYTES = 256 << 10;
@@ -78,7 +83,10 @@ export class UpdateSender {
 
   private compareDocuments(): QueuedUpdate[] {
     const { doc, progress } = this.context;
-    const update = this.stored.findMissingUpdate(doc);
+    const update = this.stored.findMissingUpdate(
+      doc,
+      this.getOmittedDeletions(),
+    );
     if (!update) {
       progress.recordSave(progress.version);
       return [];
@@ -123,7 +131,13 @@ export class UpdateSender {
       update: shrinkUpdate(update),
       isAtomic,
     }));
-    return this.stored.isCompletedBy(queued, doc) ? queued : whole;
+    return this.stored.isCompletedBy(queued, doc, this.getOmittedDeletions())
+      ? queued
+      : whole;
+  }
+
+  private getOmittedDeletions(): RangeSet {
+    return getUnverifiedDeletions(this.context.binding).ranges;
   }
 
   private isContentRefused(): boolean {
@@ -136,7 +150,11 @@ export class UpdateSender {
     const { updates, version } = selectBatch(queue);
     try {
       let firstEntryNumber = 1;
-      const data = encodeEntry(updates);
+      const data = encodeEntry(
+        updates.map((update) =>
+          omitDeletions(update, this.getOmittedDeletions()),
+        ),
+      );
       const range = await client.append(log, data, {
         ...binding,
         signal,
@@ -158,7 +176,7 @@ export class UpdateSender {
       }
       if (
         hasCode(error, "forbidden") &&
-        this.stored.hasDocument(this.context.doc)
+        this.stored.hasDocument(this.context.doc, this.getOmittedDeletions())
       ) {
         queue.length = 0;
         progress.recordSave(progress.version);
