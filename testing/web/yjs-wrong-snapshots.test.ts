@@ -8,7 +8,7 @@ import { startBrowser, type ClientBrowser } from "./browser.js";
 import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 import { FaultProxy } from "./fault-proxy.js";
-import { loadEditor, openEditor } from "./yjs-fixtures.js";
+import { compactAndTrim, loadEditor, openEditor } from "./yjs-fixtures.js";
 
 vi.setConfig({ testTimeout: 120_000 });
 
@@ -145,3 +145,33 @@ test.each([{ opensOffline: false }, { opensOffline: true }])(
     ).toEqual([]);
   },
 );
+
+async function forkTrimmedDocument(log: string): Promise<void> {
+  const { provider, saveText } = await loadDocument(`${log}-source`);
+  await saveText("one ");
+  await compactAndTrim(provider);
+  await provider.client.fork(provider.log, log);
+}
+
+test("a fork's snapshot that deletes an edit of a retained entry is replaced", async () => {
+  await forkTrimmedDocument("fork");
+  await storeWrongSnapshot("fork", "two three", /* deletionIndex= */ 4);
+
+  await replaceWrongSnapshot("fork");
+
+  const { provider, getText } = await loadDocument("fork");
+  expect(getText()).toBe("one two three");
+  await compactAndTrim(provider);
+  expect((await loadDocument("fork")).getText()).toBe("one two three");
+});
+
+test("a fork's snapshot that deletes inherited content is reported, and kept", async () => {
+  await forkTrimmedDocument("unproved");
+  await storeWrongSnapshot("unproved", "two");
+  const snapshots = await openClient(url).listSnapshots("unproved");
+
+  const { provider, errors } = await loadDocument("unproved");
+
+  await pollValue(() => errors).toMatchObject([{ code: "incomplete" }]);
+  expect(await provider.client.listSnapshots("unproved")).toEqual(snapshots);
+});

@@ -1,7 +1,11 @@
 import { hasCode, RejectedError } from "../errors.js";
 import { includesContent } from "./content-ranges.js";
 import type { Context } from "./context.js";
-import { createGapError, readTrustedContent } from "./document-reader.js";
+import {
+  createGapError,
+  createUnprovedSurplusError,
+  readTrustedContent,
+} from "./document-reader.js";
 import { loadSnapshot, type ReadStart } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
 
@@ -58,10 +62,7 @@ async function checkWhole(
       !(other instanceof Error) &&
       !includesContent(stored.getRanges(), other.stored.getRanges())
     ) {
-      throw new RejectedError(
-        "incomplete",
-        `the snapshot at entryNumber=${latest.entryNumber} of log=${log} has content that its lowest snapshot and its entries lack`,
-      );
+      throw createUnprovedSurplusError(log, latest.entryNumber);
     }
   }
 }

@@ -126,6 +126,16 @@ export function createGapError(log: string): Error {
   );
 }
 
+export function createUnprovedSurplusError(
+  log: string,
+  entryNumber?: number,
+): Error {
+  return new RejectedError(
+    "incomplete",
+    `the snapshot at entryNumber=${entryNumber} of log=${log} has content that its lowest snapshot and its entries lack`,
+  );
+}
+
 /** Returns them by ascending position. */
 export async function listUnnamedSnapshots({
   client,

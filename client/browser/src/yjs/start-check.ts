@@ -1,11 +1,21 @@
+import * as Y from "yjs";
 import { RejectedError } from "../errors.js";
 import { sleep } from "../timing.js";
-import { includesContent, type ContentRanges } from "./content-ranges.js";
+import {
+  includesContent,
+  includesRanges,
+  subtractRanges,
+  type ContentRanges,
+} from "./content-ranges.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
-import { readTrustedContent } from "./document-reader.js";
+import {
+  createUnprovedSurplusError,
+  readTrustedContent,
+} from "./document-reader.js";
 import { EMPTY_ENTRY } from "./entry-format.js";
 import { RestartError, type ReadStart } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
+import { StoredDocument } from "./stored-document.js";
 import {
   getUnverifiedDeletions,
   type UnverifiedDeletions,
@@ -92,7 +102,15 @@ export class StartCheck {
     context.signal.throwIfAborted();
     const trustedRanges = trusted.stored.getRanges();
     this.unverified.removeRanges(trustedRanges.deletions);
-    const hasSurplus = isSurplusProved(trusted, trustedRanges, ranges);
+    const hasMore =
+      !trusted.stored.formatError && !includesContent(trustedRanges, ranges);
+    const hasSurplus =
+      hasMore && isSurplusProved(trusted, trustedRanges, ranges);
+    if (hasMore && !hasSurplus) {
+      context.onError(
+        createUnprovedSurplusError(context.log, start.snapshot?.entryNumber),
+      );
+    }
     if (hasSurplus && !trusted.stored.hasNewGap()) {
       await this.replaceSnapshot(trusted).catch(() => undefined); // A viewer cannot.
       context.onFinalError(
@@ -137,15 +155,29 @@ function createWrongSnapshotError(description: string): Error {
   );
 }
 
-/** Beside an unproved start, further content may be what that start lacks. */
+/**
+ * Beside an unproved start, further content may be what that start lacks. That cannot be a deletion of
+ * what a retained entry has inserted, unless further insertions, or the deletion of a parent, caused it.
+ */
 function isSurplusProved(
-  { trust, stored }: ReadStart,
+  { trust, stored, snapshot }: ReadStart,
   trustedRanges: ContentRanges,
-  ranges: ContentRanges,
+  { insertions, deletions }: ContentRanges,
 ): boolean {
-  return (
-    trust === "proved" &&
-    !stored.formatError &&
-    !includesContent(trustedRanges, ranges)
+  if (trust === "proved") {
+    return true;
+  }
+  if (
+    !snapshot ||
+    stored.hasPendingUpdates() ||
+    !includesRanges(trustedRanges.insertions, insertions)
+  ) {
+    return false;
+  }
+  const base = new StoredDocument(new Y.Doc());
+  base.applyState(snapshot.state, snapshot);
+  return includesRanges(
+    subtractRanges(trustedRanges.insertions, base.getRanges().insertions),
+    subtractRanges(deletions, trustedRanges.deletions),
   );
 }
