@@ -4,7 +4,10 @@ import type { RangeSet } from "./content-ranges.js";
 
 type Struct = ReturnType<typeof Y.decodeUpdate>["structs"][number];
 
-/** Returns updates that together equal `update`. Only one with a single value may exceed `maxBytes`. */
+/**
+ * Returns updates that together equal `update`, and of which none depends on a later one. Only one with
+ * a single value may exceed `maxBytes`.
+ */
 export function splitUpdate(
   update: Uint8Array,
   maxBytes: number,
@@ -23,7 +26,7 @@ export function splitUpdate(
         );
   };
   return [
-    ...encodeParts(Y.decodeUpdate(update).structs),
+    ...encodeParts(sortCausally(Y.decodeUpdate(update).structs)),
     extractDeletions(update),
   ];
 }
@@ -34,17 +37,60 @@ export function extractDeletions(update: Uint8Array): Uint8Array {
   return Y.diffUpdate(update, Y.encodeStateVector(to));
 }
 
-/** The structs of each client must be adjacent, and without a gap. */
-export function encodeStructs(
-  structs: Struct[],
-  deletions: RangeSet = Y.createDeleteSet(),
-): Uint8Array {
+function groupByClient(structs: Struct[]): Map<number, Struct[]> {
   const structsByClient = new Map<number, Struct[]>();
   for (const struct of structs) {
     const clientStructs = structsByClient.get(struct.id.client) ?? [];
     structsByClient.set(struct.id.client, clientStructs);
     clientStructs.push(struct);
   }
+  return structsByClient;
+}
+
+/** Puts each struct after its neighbors, its parent and its client's earlier ones. An update is sorted by client. */
+function sortCausally(structs: Struct[]): Struct[] {
+  const remaining = groupByClient([...structs].reverse());
+  const sorted: Struct[] = [];
+  /** The clients whose next struct waits for another's. Only a corrupt update has a cycle. */
+  const waitingClients = new Set<number>();
+  const findRemaining = ({ client, clock }: Y.ID) => {
+    const next = remaining.get(client)?.at(-1);
+    return next && next.id.clock <= clock && !waitingClients.has(client)
+      ? next
+      : undefined;
+  };
+  for (const struct of structs) {
+    const first = findRemaining(struct.id);
+    const stack = first ? [first] : [];
+    for (let top = stack.at(-1); top; top = stack.at(-1)) {
+      waitingClients.add(top.id.client);
+      const dependency = listDependencies(top).map(findRemaining).find(Boolean);
+      if (dependency) {
+        stack.push(dependency);
+      } else {
+        stack.pop();
+        waitingClients.delete(top.id.client);
+        sorted.push(remaining.get(top.id.client)!.pop()!);
+      }
+    }
+  }
+  return sorted;
+}
+
+function listDependencies(struct: Struct): Y.ID[] {
+  return struct instanceof Y.Item
+    ? [struct.origin, struct.rightOrigin, struct.parent].filter(
+        (id) => id instanceof Y.ID,
+      )
+    : [];
+}
+
+/** The structs of each client must be in order, and without a gap. */
+export function encodeStructs(
+  structs: Struct[],
+  deletions: RangeSet = Y.createDeleteSet(),
+): Uint8Array {
+  const structsByClient = groupByClient(structs);
   const encoder = new Y.UpdateEncoderV1();
   encoding.writeVarUint(encoder.restEncoder, structsByClient.size);
   for (const [client, clientStructs] of structsByClient) {
