@@ -27,6 +27,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Tokens expire by the cluster's clock, and not by that of the server's machine. */
 @Timeout(120)
 final class TokenClockAcceptanceTest {
+  /** Longer than the interval at which a server reads its clocks. */
+  private static final Duration STEP_DELAY = Duration.ofSeconds(3);
+
   @RegisterExtension
   static final ClusterExtension CLUSTER =
       new ClusterExtension(
@@ -37,9 +40,8 @@ final class TokenClockAcceptanceTest {
 
   @Test
   void machineClockAheadRefusesNoValidToken() throws Exception {
-    // Of two clocks, the earlier one is the cluster's. The machine's is now 2 hours ahead of it.
-    ShiftedClock.setOffset(server.getDataDirectory(), Duration.ofHours(-2));
-    String validToken = issueToken(Duration.ofHours(-1));
+    String validToken = issueToken(Duration.ofHours(1));
+    String expiredToken = issueToken(Duration.ofHours(-1));
     JdkSslContext tls =
         (JdkSslContext)
             SslContextBuilder.forClient()
@@ -53,11 +55,22 @@ final class TokenClockAcceptanceTest {
         Thread.sleep(100);
       }
 
-      assertThat(client.getLastEntryNumber("log").join()).isZero();
-      assertThat(getReadStatus(api, issueToken(Duration.ofHours(-3)))).isEqualTo(401);
+      // The server's clock is one of two, and steps past each token's expiry.
+      for (int offsetHours : new int[] {-2, 0, 2}) {
+        ShiftedClock.setOffset(server.getDataDirectory(), Duration.ofHours(offsetHours));
+        Thread.sleep(STEP_DELAY);
+        while (getReadStatus(api, validToken) != 404) {
+          assertThat(getReadStatus(api, expiredToken)).isIn(401, 503);
+          Thread.sleep(100);
+        }
+        assertThat(client.getLastEntryNumber("log").join()).isZero();
+        assertThat(getReadStatus(api, expiredToken)).isIn(401, 503);
+      }
+      while (getReadStatus(api, expiredToken) != 401) {
+        Thread.sleep(100);
+      }
 
       CLUSTER.getCluster().kill();
-      ShiftedClock.setOffset(server.getDataDirectory(), Duration.ofHours(2));
       CLUSTER.getCluster().startNode(server.getId());
 
       assertRefusalsAreTemporary(api, issueToken(Duration.ofHours(1)));
