@@ -144,6 +144,10 @@ public record ShardLineage(long branchId, List<Ancestor> ancestors, long unnamed
           .excludesPosition(commit)) {
         return true;
       }
+      // A recovery that committed nothing may have begun without records that a later one found.
+      if (ancestor.tail().epoch() == commit.epoch()) {
+        return false;
+      }
       firstEpoch = ancestor.branchId() >>> Integer.SIZE;
     }
     return false;

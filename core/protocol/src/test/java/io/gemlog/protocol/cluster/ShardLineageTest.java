@@ -24,6 +24,21 @@ final class ShardLineageTest {
   }
 
   @Test
+  void commitThatALaterRecoveryInheritedIsNotOmitted() {
+    // The branch of epoch 5 committed nothing, and the next found more records of epoch 3.
+    ShardLineage extended = RECOVERED.withBranch(7, -1, new Position(3, 90), MAX_ANCESTORS);
+
+    assertThat(RECOVERED.omitsCommit(new Position(3, 85))).isTrue();
+    assertThat(extended.omitsCommit(new Position(3, 85))).isFalse();
+    assertThat(extended.omitsCommit(new Position(3, 91))).isTrue();
+    assertThat(
+            RECOVERED
+                .withBranch(7, -1, new Position(5, 90), MAX_ANCESTORS)
+                .omitsCommit(new Position(3, 85)))
+        .isTrue();
+  }
+
+  @Test
   void cursorWithoutABranchIsOfTheLastOneBeforeTheUpgrade() {
     ShardLineage stored =
         ShardLineage.readFrom(
