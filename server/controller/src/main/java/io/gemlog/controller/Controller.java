@@ -198,10 +198,13 @@ public final class Controller implements Node {
   }
 
   private void handleView(
-      int serverId, ClusterDelta view, long diskIncarnation, boolean diskReplaced) {
+      Hello server, ClusterDelta view, long diskIncarnation, boolean diskReplaced) {
+    int serverId = (int) server.id();
     formation.handleView(serverId, view, diskIncarnation);
     if (leader != null) {
-      leader.getRebootGuard().handleView(serverId, view, diskIncarnation, diskReplaced);
+      // A process that has registered, but not yet seen that, still names the disk's last one.
+      long incarnation = diskIncarnation == 0 ? 0 : Math.max(diskIncarnation, server.incarnation());
+      leader.getRebootGuard().handleView(serverId, view, incarnation, diskReplaced);
     }
   }
 
@@ -306,8 +309,7 @@ public final class Controller implements Node {
           if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {
             serverViewIndex = Math.max(serverViewIndex, stored.delta().index());
           }
-          handleView(
-              (int) peer.id(), stored.delta(), stored.diskIncarnation(), stored.diskReplaced());
+          handleView(peer, stored.delta(), stored.diskIncarnation(), stored.diskReplaced());
         }
         case UndecidedProposals undecided when role == Role.SERVER -> {
           if (leader != null) {
@@ -356,8 +358,7 @@ public final class Controller implements Node {
           publisher.handleFetch(request, connection);
         }
         case ViewUpdate update when role == Role.SERVER ->
-            handleView(
-                (int) peer.id(), update.delta(), ViewCollection.RUNNING, /* diskReplaced= */ false);
+            handleView(peer, update.delta(), ViewCollection.RUNNING, /* diskReplaced= */ false);
         case Ping _ ->
             connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
         case Pong _ when leader != null -> leader.handlePong(connection);

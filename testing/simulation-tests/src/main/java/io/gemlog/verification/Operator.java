@@ -18,7 +18,9 @@ import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.fault.LossBudget;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
@@ -31,7 +33,11 @@ import org.slf4j.LoggerFactory;
  * Polls the status after the faults have ended, and runs the commands that it names. A status may
  * name a command only after losses that the fault model does not promise to survive.
  */
-record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budget) {
+record Operator(
+    Simulation simulation,
+    SimulatedCluster cluster,
+    LossBudget budget,
+    Set<Integer> reopenedShards) {
   private static final Logger LOGGER = LoggerFactory.getLogger(Operator.class);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
@@ -45,6 +51,10 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
 
   /** After the last fault, servers reconnect and an alert about their network ends by then. */
   private static final Duration NETWORK_ALERT_TIMEOUT = Duration.ofSeconds(5);
+
+  Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budget) {
+    this(simulation, cluster, budget, new HashSet<>());
+  }
 
   /** Runs until every shard has three running members and every controller votes. */
   void waitForConvergence() {
@@ -106,6 +116,7 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
 
   /** The {@link LossBudget} rolls back no last disk, so this confirmation is always true. */
   private void reopenShard(BlockedShard blocked) {
+    reopenedShards.add(blocked.shard());
     LOGGER.debug(
         "Confirmed a last disk: {}",
         awaitResult(cluster.getAdmin().reopen(blocked.shard()).exceptionally(Throwable::toString)));
@@ -199,7 +210,10 @@ record Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budg
     SELF_RECOVERY.check(
         blocked.command().contains("salvage")
             || awaitsConfirmation(blocked)
-            || (salvaged && blocked.command().contains("accept-loss")),
+            // After a reopening, a server that was not asked cannot tell that its tail is
+            // uncommitted.
+            || ((salvaged || reopenedShards.contains(blocked.shard()))
+                && blocked.command().contains("accept-loss")),
         "no loss justifies %s",
         blocked);
   }
