@@ -6,3 +6,4 @@
 - **Fix:** While the index is full, each drop that the checkpoint has recorded starts one search with the threshold of a low disk, 1%.
 - **Rejected:** That threshold for as long as the index is full. Every trim would then rewrite runs.
 - **Test:** `SplitTest.aFullIndexIsFreedOfADroppedShardThatIsASmallPartOfItsRuns`.
+- **What remains:** Freeing takes up to two intervals of 30 s. The tester's script waits 70 s, and failed once on a busy machine; the cause is unproven.

@@ -6,3 +6,5 @@
 - **Fix:** Every thread reads the [upper bound](time-bounds.md) directly.
 - **Cost:** Controllers still use their own clocks, so that an operator can correct a wrong stored time.
 - **Test:** `SlowClockScenarioTest` covers the bound. On real processes, the tester's script has no successful read.
+
+`TokenClockAcceptanceTest` had imitated a fast machine by stepping the server's clock back, and so asserted this bug. It now steps that clock in both directions.

@@ -7,3 +7,7 @@
 - **Rejected:** Charging the 88 bytes at the recreation. It would have more than halved the capacity for recreated logs, and overfilled existing servers.
 - **Cost:** A shard that also has entry numbers above 2^31 takes up to 73 bytes a log.
 - **Tests:** `LogIndexTest`. One test had asserted the extra charge, and now asserts its absence.
+
+## What remains
+
+An independent tester of the fix (a model) showed a second way, which the [stored start](log-start.md) added. That mark is part of a log's shared summary, so a trim can create a summary. With 200 content types, trims took a full index to 139%, and 11 of 120 shards did not regain a replaced disk. Logs that all have one summary are not affected. The mark belongs in the slot; that was not attempted. `LogIndexTest.trimOfALogThatSharesItsSummaryIsNotCharged` is expected to fail.

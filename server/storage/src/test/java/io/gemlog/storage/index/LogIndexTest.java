@@ -2,8 +2,10 @@ package io.gemlog.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -14,6 +16,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogIndexTest {
   private final NameHasher hasher = new NameHasher(1, 2);
@@ -39,6 +42,35 @@ class LogIndexTest {
       assertThat(loaded.getSequence(loaded.findSlot(fingerprint))).isEqualTo(heapBytes.size());
     }
     assertThat(heapBytes).containsOnly(64L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the mark of a trim is part of the summary, so a second one is charged",
+      withExceptions = AssertionError.class)
+  void trimOfALogThatSharesItsSummaryIsNotCharged() {
+    LogIndex index = new LogIndex();
+    LogState state =
+        new LogState(
+            true, 1, 2, LogProperties.of(Map.of(LifecycleProperties.EXPIRES_AT_MILLIS, "7")));
+    for (int number = 1; number <= 2; number++) {
+      index.putState(
+          index.prepareSlot(computeFingerprint(number)),
+          computeFingerprint(number),
+          number,
+          state,
+          0);
+    }
+    long heapBytes = index.estimateHeapBytes();
+
+    index.putState(
+        index.prepareSlot(computeFingerprint(1)),
+        computeFingerprint(1),
+        3,
+        LogStart.TRIMMED.recordIn(state.withEntryRange(2, 2)),
+        0);
+
+    assertThat(index.estimateHeapBytes()).isEqualTo(heapBytes);
   }
 
   @Test
