@@ -3,9 +3,9 @@
 - **Found by:** simulator seed 1779, at `1824cb8a`. It came with the rule for [lost views](lost-views.md).
 - **Symptom:** Two servers restarted cleanly just before the controller lost power, and their shard then waited for `admin reopen`.
 - **Cause:** Until a process sees its own registration in a view, it shows its stored view with the disk's previous incarnation. The rebooted controller knew the later one, and so counted both views as lost.
-- **Fix:** The incarnation in the process's greeting counts too.
+- **Fix:** A view is not outdated if the process greets with exactly the incarnation that the controllers know. The first version took any higher one too; an independent reviewer (a model) saw that an old disk could then pass after a rollback of the controllers.
 - **Test:** Only that seed, which no longer fails. No scripted scenario has this timing yet.
 
 ## An audit that was too strict
 
-Seed 637 failed in the same run. After a justified `admin reopen`, a former witness returned with uncommitted records beyond the reopened tail, and the status advised `accept-loss`. That is the documented answer, since such a server cannot tell that they are uncommitted. The simulated operator had permitted that advice only after a salvage, and now also for a shard that it has reopened. The checks of acknowledged appends are unchanged.
+Seed 637 failed in the same run. After a justified `admin reopen`, a former witness returned with uncommitted records beyond the reopened tail, and the status advised `accept-loss`. That is the documented answer, since such a server cannot tell that they are uncommitted. The simulated operator had permitted that advice only after a salvage, and now also for a shard that it has reopened. That is less strict than it could be, since it does not require those records to be uncommitted. The checks of acknowledged appends are unchanged.

@@ -8,6 +8,7 @@ import io.gemlog.controller.state.ConfigurationLog;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.AdminMessage;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Bootstrap;
@@ -202,8 +203,11 @@ public final class Controller implements Node {
     int serverId = (int) server.id();
     formation.handleView(serverId, view, diskIncarnation);
     if (leader != null) {
-      // A process that has registered, but not yet seen that, still names the disk's last one.
-      long incarnation = diskIncarnation == 0 ? 0 : Math.max(diskIncarnation, server.incarnation());
+      // The registered process names its disk's previous incarnation until it has seen its own.
+      boolean registered =
+          getView().findServer(serverId) instanceof ServerInfo known
+              && known.incarnation() == server.incarnation();
+      long incarnation = registered && diskIncarnation > 0 ? server.incarnation() : diskIncarnation;
       leader.getRebootGuard().handleView(serverId, view, incarnation, diskReplaced);
     }
   }

@@ -116,10 +116,19 @@ record Operator(
 
   /** The {@link LossBudget} rolls back no last disk, so this confirmation is always true. */
   private void reopenShard(BlockedShard blocked) {
-    reopenedShards.add(blocked.shard());
     LOGGER.debug(
         "Confirmed a last disk: {}",
-        awaitResult(cluster.getAdmin().reopen(blocked.shard()).exceptionally(Throwable::toString)));
+        awaitResult(
+            cluster
+                .getAdmin()
+                .reopen(blocked.shard())
+                .whenComplete(
+                    (_, failure) -> {
+                      if (failure == null) {
+                        reopenedShards.add(blocked.shard());
+                      }
+                    })
+                .exceptionally(Throwable::toString)));
   }
 
   private static boolean awaitsConfirmation(BlockedShard blocked) {

@@ -126,9 +126,10 @@ public enum Invariant {
   MEMORY_BUDGET,
 
   /**
-   * Only a stranded shard asks for {@code salvage}, and only a salvaged one for {@code
+   * Only a stranded shard asks for {@code salvage}, and only a salvaged or reopened one for {@code
    * accept-loss}. {@code reopen} needs a rebooted disk, and the loss of another or of a floor, or a
-   * server that a forced recovery declared lost. No other shard accepts {@code salvage}.
+   * server that a forced recovery declared lost, or lost views after a reboot of the controllers.
+   * No other shard accepts {@code salvage}.
    */
   SELF_RECOVERY,
 

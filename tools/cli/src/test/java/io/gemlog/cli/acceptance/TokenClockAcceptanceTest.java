@@ -59,21 +59,23 @@ final class TokenClockAcceptanceTest {
       for (int offsetHours : new int[] {-2, 0, 2}) {
         ShiftedClock.setOffset(server.getDataDirectory(), Duration.ofHours(offsetHours));
         Thread.sleep(STEP_DELAY);
-        while (getReadStatus(api, validToken) != 404) {
-          assertThat(getReadStatus(api, expiredToken)).isIn(401, 503);
-          Thread.sleep(100);
-        }
+        waitForStatus(api, validToken, 404);
+        waitForStatus(api, expiredToken, 401);
         assertThat(client.getLastEntryNumber("log").join()).isZero();
-        assertThat(getReadStatus(api, expiredToken)).isIn(401, 503);
-      }
-      while (getReadStatus(api, expiredToken) != 401) {
-        Thread.sleep(100);
       }
 
       CLUSTER.getCluster().kill();
       CLUSTER.getCluster().startNode(server.getId());
 
       assertRefusalsAreTemporary(api, issueToken(Duration.ofHours(1)));
+    }
+  }
+
+  /** Until then, the server may only be unavailable. */
+  private static void waitForStatus(HttpApi api, String token, int expectedStatus)
+      throws InterruptedException {
+    for (int status; (status = getReadStatus(api, token)) != expectedStatus; Thread.sleep(100)) {
+      assertThat(status).isEqualTo(503);
     }
   }
 
