@@ -204,9 +204,8 @@ public final class Controller implements Node {
     formation.handleView(serverId, view, diskIncarnation);
     if (leader != null) {
       // The registered process names its disk's previous incarnation until it has seen its own.
-      boolean registered =
-          getView().findServer(serverId) instanceof ServerInfo known
-              && known.incarnation() == server.incarnation();
+      ServerInfo known = getView().findServer(serverId);
+      boolean registered = known != null && known.incarnation() == server.incarnation();
       long incarnation = registered && diskIncarnation > 0 ? server.incarnation() : diskIncarnation;
       leader.getRebootGuard().handleView(serverId, view, incarnation, diskReplaced);
     }
