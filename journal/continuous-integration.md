@@ -32,3 +32,7 @@ The seeds take 3.5 CPU seconds each, with a flat profile, and so about half of t
 
 - **The parallel collector for the simulations.** Each JVM grew towards a quarter of the machine's memory, and several exhausted it.
 - **A heap of 3 GiB.** The parallel seeds spent a fifth of their time in collections, and `CrashLoopScenarioTest` ran out of memory: closed connections to a machine without power kept every ended server reachable. Without that leak it needs 0.5 GB instead of 4.5.
+
+## A lag that drained before its measurement
+
+`LoadGeneratorTest.timesAppendsFromTheirDueTimeWhileThePacerIsHeldBack` once saw a pacer lag of 78 ms instead of over 180. It released the backlog and then began a measurement, which discards what was recorded before. On a busy machine the backlog can drain between the two. The test now reads all lags since the start of the load, with the same limits.

@@ -129,13 +129,16 @@ class LoadGeneratorTest {
       long startNanos = System.nanoTime();
       Thread.sleep(400);
       release.complete(null);
-      Measurement measurement = generator.measure(Duration.ofSeconds(1));
+      // A measurement would discard the lags of the backlog that has drained before its start.
+      Thread.sleep(1_000);
+      generator.stopLoad();
 
       // The appends that were due in this window could not be sent until the store was released.
       Duration longestSave =
           generator.getMetrics().getLongestSave(startNanos + 100_000_000, startNanos + 200_000_000);
       assertThat(longestSave).isGreaterThan(Duration.ofMillis(180));
-      assertThat(measurement.sumWithDrain().getPercentileMillis(Latency.PACER_LAG, 100))
+      assertThat(
+              generator.getMetrics().collectInterval().getPercentileMillis(Latency.PACER_LAG, 100))
           .isGreaterThan(180);
     }
   }
