@@ -83,7 +83,10 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Rejects a request while this many are incomplete. The default is 250,000. */
+  /**
+   * Rejects a write while this many writes are incomplete, and likewise a read. The default is
+   * 250,000.
+   */
   public ClientBuilder maxPendingRequests(int maxPendingRequests) {
     checkPositive("maxPendingRequests", maxPendingRequests);
     this.maxPendingRequests = maxPendingRequests;

@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The client's connections, one per address, and the identity that they present. */
@@ -28,7 +27,8 @@ final class ConnectionPool {
   final ServerConnection.Listener listener;
   final ClusterView view;
   final AtomicInteger sheddingCount = new AtomicInteger();
-  final MutableInteger queuedRequestCount = new MutableInteger();
+  final LoadShedder.Group writeShedders;
+  final LoadShedder.Group readShedders;
 
   /** More unsent bytes than this cannot all belong to incomplete requests. */
   final long maxQueuedBytes;
@@ -51,6 +51,8 @@ final class ConnectionPool {
     this.network = network;
     this.listener = listener;
     this.view = view;
+    this.writeShedders = new LoadShedder.Group(loop::getNanoTime, sheddingCount);
+    this.readShedders = new LoadShedder.Group(loop::getNanoTime, sheddingCount);
     this.tls = options.tls();
     this.bootstrapAddresses = options.bootstrapAddresses();
     this.tokens = new TokenSource(options.tokenSupplier());

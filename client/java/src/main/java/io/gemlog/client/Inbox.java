@@ -20,7 +20,8 @@ final class Inbox {
   private final Router router;
   private final Consumer<Request> consumer;
   private final Runnable drainTask = this::drainRequests;
-  private final AtomicInteger requestCount = new AtomicInteger();
+  private final AtomicInteger writeCount = new AtomicInteger();
+  private final AtomicInteger readCount = new AtomicInteger();
   private final AtomicLong requestBytes = new AtomicLong();
   private final AtomicInteger subscriptionCount = new AtomicInteger();
   private volatile @Nullable Thread loopThread;
@@ -82,7 +83,8 @@ final class Inbox {
           "maxSubscriptions", subscriptionCount.get() + 1L, options.maxSubscriptions());
     }
     RejectedException excess =
-        findExcess("maxPendingRequests", requestCount.get() + 1L, options.maxPendingRequests());
+        findExcess(
+            "maxPendingRequests", getCounter(request).get() + 1L, options.maxPendingRequests());
     long pendingBytes = requestBytes.get() + request.getSizeBytes();
     if (excess == null) {
       excess = findExcess("maxPendingBytes", pendingBytes, options.maxPendingBytes());
@@ -114,11 +116,16 @@ final class Inbox {
 
   private void addUsage(Request request, int sign) {
     if (request.hasDeadline()) {
-      requestCount.addAndGet(sign);
+      getCounter(request).addAndGet(sign);
       requestBytes.addAndGet(sign * request.getSizeBytes());
     } else {
       subscriptionCount.addAndGet(sign);
     }
+  }
+
+  /** Reads have a limit of their own, so that their backlog rejects no write. */
+  private AtomicInteger getCounter(Request request) {
+    return request instanceof WriteRequest || request instanceof Barrier ? writeCount : readCount;
   }
 
   /** Rejects all later requests with {@code message}. */
@@ -131,7 +138,7 @@ final class Inbox {
   }
 
   boolean hasTimedRequests() {
-    return requestCount.get() > 0;
+    return writeCount.get() > 0 || readCount.get() > 0;
   }
 
   boolean isLoopThread() {

@@ -3,16 +3,15 @@ package io.gemlog.client;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
-import org.agrona.collections.MutableInteger;
 
 /**
- * Decides when the client rejects new writes and reads for one server. Bursts and outages keep
- * their whole timeout. Once a backlog has kept growing for most of that timeout, or until it
- * threatens it, or has filled the client's buffer, only what the server completes in one interval
- * may wait. Requests count as a backlog only if their measured latency exceeds the round trip.
+ * Decides when the client rejects new writes, or new reads, for one server. Bursts, outages and
+ * failovers keep their whole timeout. Once a growing backlog has delayed results by half of that
+ * timeout, or has lasted for most of it without a change of a primary, or has filled the client's
+ * buffer, only what the server completes in one interval may wait.
  *
  * <p>Callers reject on their own threads, since the loop must send the accepted requests. The loop
- * owns everything else. See journal/flow-control.md.
+ * owns everything else. See journal/admission-under-overload.md.
  */
 final class LoadShedder {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -35,27 +34,44 @@ final class LoadShedder {
   /** Shedding ends after this long without a rejection. */
   private static final long LIMIT_LIFETIME_NANOS = DECISION_INTERVALS * INTERVAL_NANOS;
 
-  private static final double MAX_TIMEOUT_SHARE = 0.75;
-  private static final double MIN_INTERVAL_GROWTH = 1.005;
+  /** A growing backlog is an overload once results have taken this share of the timeout. */
+  private static final double MAX_LATENCY_TIMEOUT_SHARE = 0.5;
+
+  /** It is also one after this share of the timeout, if no primary has changed meanwhile. */
+  private static final double MAX_DURATION_TIMEOUT_SHARE = 0.75;
+
+  /** An interval is late if its mean latency exceeds this, or a quarter of the timeout. */
+  private static final long LATE_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final double MIN_PEAK_GROWTH = 1.005;
   private static final double MIN_TOTAL_GROWTH = 1.25;
   private static final double DECAY_FACTOR = 0.75;
   private static final double MAX_TARGET_TIMEOUT_SHARE = 0.5;
   private static final int MIN_LIMIT_COUNT = 8;
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
-  /** The length of one queue at its latest result, and the interval of that. */
-  static final class Progress {
-    private long intervalStartNanos;
-    private int length;
+  /** What the shedders of one client and one kind of request share. */
+  static final class Group {
+    private final LongSupplier nanoClock;
+    private final AtomicInteger sheddingCount;
+    private int requestCount;
+    private long primaryChangeCount;
+
+    /** {@code sheddingCount} counts the shedders that have a limit. */
+    Group(LongSupplier nanoClock, AtomicInteger sheddingCount) {
+      this.nanoClock = nanoClock;
+      this.sheddingCount = sheddingCount;
+    }
   }
 
-  private final LongSupplier nanoClock;
-  private final AtomicInteger sheddingCount;
-  private final MutableInteger totalCount;
+  private final Group group;
   private final RoundTripEstimator estimator = new RoundTripEstimator();
   private volatile int limitCount = UNLIMITED;
   private volatile long limitExpiryNanos;
   private volatile boolean rejectedInInterval;
+
+  /** Until then, a short queue does not pass the long ones, since it has had to wait too. */
+  private volatile long sharedBacklogEndNanos = Long.MIN_VALUE;
 
   // Other threads read these without synchronization, since a recent value suffices.
   private int requestCount;
@@ -66,11 +82,15 @@ final class LoadShedder {
   private long intervalStartNanos;
   private int intervalStartCount;
   private int resultCount;
+  private long latencySumNanos;
 
-  /** The requests in the queues that had a result in this interval. The others are in an outage. */
-  private int advancingCount;
-
+  private int lateIntervals;
   private int saturatedIntervals;
+
+  /** The saturated intervals since the latest change of a primary. */
+  private int stableIntervals;
+
+  private long primaryChangeCount;
   private int saturationStartCount;
   private int saturationPeakCount;
 
@@ -84,32 +104,32 @@ final class LoadShedder {
   /** The highest rate since shedding began. */
   private double peakResultsPerNano;
 
-  /**
-   * {@code sheddingCount} counts the shedders of one client that have a limit, and {@code
-   * totalCount} their requests.
-   */
-  LoadShedder(LongSupplier nanoClock, AtomicInteger sheddingCount, MutableInteger totalCount) {
-    this.totalCount = totalCount;
-    this.sheddingCount = sheddingCount;
-    this.nanoClock = nanoClock;
+  LoadShedder(Group group) {
+    this.group = group;
+  }
+
+  /** Any thread may call this. */
+  boolean isShedding() {
+    return limitCount != UNLIMITED && group.nanoClock.getAsLong() < limitExpiryNanos;
   }
 
   /**
    * Returns whether a request must not join a shard's queue of {@code queueLength}. A short queue
-   * passes a flooded one. Any thread may call this.
+   * passes a flooded or a stalled one. Any thread may call this.
    */
   boolean rejectsRequest(int queueLength) {
     int limit = limitCount;
-    return limit != UNLIMITED
-        && requestCount >= limit
-        && queueLength >= Math.max(1, limit / Math.max(1, nonEmptyQueueCount))
-        && nanoClock.getAsLong() < limitExpiryNanos;
+    return requestCount >= limit
+        && isShedding()
+        && (queueLength >= Math.max(1, limit / Math.max(1, nonEmptyQueueCount))
+            || (nonEmptyQueueCount >= limit
+                && group.nanoClock.getAsLong() < sharedBacklogEndNanos));
   }
 
   /** Any thread may call this. */
   void recordRejection() {
     rejectedInInterval = true;
-    limitExpiryNanos = nanoClock.getAsLong() + LIMIT_LIFETIME_NANOS;
+    limitExpiryNanos = group.nanoClock.getAsLong() + LIMIT_LIFETIME_NANOS;
   }
 
   void recordDeadline(long deadlineNanos) {
@@ -118,18 +138,26 @@ final class LoadShedder {
 
   void recordQueueLength(int oldLength, int newLength) {
     requestCount += newLength - oldLength;
-    totalCount.value += newLength - oldLength;
+    group.requestCount += newLength - oldLength;
     nonEmptyQueueCount += Integer.signum(newLength) - Integer.signum(oldLength);
   }
 
-  void recordResult(Progress queue, int queueLength, long queuedAtNanos) {
+  /** The backlog of a failover or a handoff ends without rejections, unless its latency is high. */
+  void recordPrimaryChange() {
+    group.primaryChangeCount++;
+  }
+
+  /** {@code queueLength} excludes the completed request. */
+  void recordResult(int queueLength, long queuedAtNanos) {
+    long nowNanos = group.nanoClock.getAsLong();
+    long latencyNanos = nowNanos - queuedAtNanos;
     resultCount++;
-    advancingCount +=
-        queueLength - (queue.intervalStartNanos == intervalStartNanos ? queue.length : 0);
-    queue.intervalStartNanos = intervalStartNanos;
-    queue.length = queueLength;
-    long nowNanos = nanoClock.getAsLong();
-    estimator.recordLatency(nowNanos - queuedAtNanos);
+    latencySumNanos += latencyNanos;
+    estimator.recordLatency(latencyNanos);
+    if (limitCount != UNLIMITED && queueLength == 0) {
+      sharedBacklogEndNanos =
+          latencyNanos > targetLatencyNanos ? nowNanos + intervalNanos : Long.MIN_VALUE;
+    }
     if (nowNanos - intervalStartNanos >= intervalNanos) {
       endInterval(nowNanos);
     }
@@ -141,22 +169,33 @@ final class LoadShedder {
         intervalNanos,
         /* idle= */ Math.max(intervalStartCount, requestCount) < MIN_LIMIT_COUNT);
     long roundTripNanos = estimator.getRoundTripNanos();
-    saturatedIntervals =
-        resultCount <= intervalStartCount && limitCount == UNLIMITED ? saturatedIntervals + 1 : 0;
+    long timeoutNanos = latestDeadlineNanos - nowNanos;
+    long meanLatencyNanos = latencySumNanos / resultCount;
+    // The requests of a shard in an outage raise the count, but not the latency of the results.
+    boolean saturated =
+        limitCount == UNLIMITED
+            && resultCount <= intervalStartCount
+            && meanLatencyNanos > intervalNanos / 2;
+    saturatedIntervals = saturated ? saturatedIntervals + 1 : 0;
+    stableIntervals =
+        saturated && primaryChangeCount == group.primaryChangeCount ? stableIntervals + 1 : 0;
+    primaryChangeCount = group.primaryChangeCount;
+    lateIntervals =
+        meanLatencyNanos > Math.min(LATE_LATENCY_NANOS, timeoutNanos / 4) ? lateIntervals + 1 : 0;
     // The first saturated interval may contain an outage, and understate the rate.
     double weight = saturatedIntervals > 2 || limitCount != UNLIMITED ? DECAY_FACTOR : 0;
     recentResults = weight * recentResults + resultCount;
     recentNanos = weight * recentNanos + (double) (nowNanos - intervalStartNanos);
     double resultsPerNano = recentResults / recentNanos;
-    saturationStartCount = saturatedIntervals == 0 ? totalCount.value : saturationStartCount;
+    saturationStartCount = saturatedIntervals == 0 ? group.requestCount : saturationStartCount;
     peakResultsPerNano = Math.max(resultsPerNano, limitCount == UNLIMITED ? 0 : peakResultsPerNano);
     // If the round trip outgrows the target, the limit lowers the rate, and the rate the limit.
     boolean rateHalved = 2 * resultsPerNano < peakResultsPerNano;
-    double maxTargetNanos = MAX_TARGET_TIMEOUT_SHARE * (latestDeadlineNanos - nowNanos);
+    double maxTargetNanos = MAX_TARGET_TIMEOUT_SHARE * timeoutNanos;
     boolean shedding =
         limitCount == UNLIMITED
             ? saturatedIntervals >= DECISION_INTERVALS
-                && (rejectedInInterval || isOverloaded(resultsPerNano, nowNanos))
+                && (rejectedInInterval || isOverloaded(meanLatencyNanos, timeoutNanos))
             : nowNanos < limitExpiryNanos && !(rateHalved && roundTripNanos > maxTargetNanos);
     if (shedding && limitCount == UNLIMITED) {
       limitExpiryNanos = nowNanos + LIMIT_LIFETIME_NANOS;
@@ -168,7 +207,7 @@ final class LoadShedder {
               (double) intervalNanos,
               Math.min((double) MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos, maxTargetNanos));
     }
-    sheddingCount.addAndGet(Boolean.compare(shedding, limitCount != UNLIMITED));
+    group.sheddingCount.addAndGet(Boolean.compare(shedding, limitCount != UNLIMITED));
     limitCount =
         shedding
             ? Math.max(MIN_LIMIT_COUNT, (int) Math.round(resultsPerNano * targetLatencyNanos))
@@ -176,34 +215,31 @@ final class LoadShedder {
     if (!shedding && roundTripNanos < MAX_ROUND_TRIP_NANOS) {
       intervalNanos = Math.max(INTERVAL_NANOS, MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos);
     }
-    saturationPeakCount =
-        Math.max(totalCount.value, saturatedIntervals == 0 ? 0 : saturationPeakCount);
+    if (!saturated || group.requestCount > saturationPeakCount * MIN_PEAK_GROWTH) {
+      saturationPeakCount = group.requestCount;
+    }
     rejectedInInterval = false;
     intervalStartNanos = nowNanos;
     intervalStartCount = requestCount;
     resultCount = 0;
-    advancingCount = 0;
+    latencySumNanos = 0;
   }
 
   /**
-   * Returns true if {@code totalCount} has grown by {@code MIN_TOTAL_GROWTH} and the estimated
-   * queueing delay exceeds {@code MAX_TIMEOUT_SHARE} of the timeout. A constant count indicates a
-   * caller that limits its own concurrency.
+   * Judges by measured latencies only, since the rate of a failover or a noisy moment predicts
+   * nothing. A constant count of requests indicates a caller that limits its own concurrency.
    */
-  private boolean isOverloaded(double resultsPerNano, long nowNanos) {
-    double waitNanos = advancingCount / resultsPerNano;
-    double maxNanos = MAX_TIMEOUT_SHARE * (latestDeadlineNanos - nowNanos);
+  private boolean isOverloaded(long meanLatencyNanos, long timeoutNanos) {
     boolean growing =
-        totalCount.value
+        group.requestCount
             > Math.max(
-                saturationPeakCount * MIN_INTERVAL_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
-    // Without a queue, the rate of results is that of the caller, and not the server's capacity.
-    boolean queueing =
-        estimator.getQueueingNanos() > MIN_QUEUEING_INTERVALS * intervalNanos
-            || estimator.getQueueingNanos() + estimator.getRoundTripNanos() > maxNanos;
+                saturationPeakCount * MIN_PEAK_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
+    boolean queueing = estimator.getQueueingNanos() > MIN_QUEUEING_INTERVALS * intervalNanos;
+    // The backlog began an interval before it saturated one.
+    long durationNanos = (stableIntervals + 1) * intervalNanos;
     return growing
-        && queueing
-        && waitNanos > DECISION_INTERVALS * intervalNanos
-        && Math.max(waitNanos, (double) saturatedIntervals * intervalNanos) > maxNanos;
+        && lateIntervals >= DECISION_INTERVALS
+        && (meanLatencyNanos > MAX_LATENCY_TIMEOUT_SHARE * timeoutNanos
+            || (queueing && durationNanos > MAX_DURATION_TIMEOUT_SHARE * timeoutNanos));
   }
 }

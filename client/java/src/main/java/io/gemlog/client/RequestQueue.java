@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   final RequestTable table;
   private final EventLoop loop;
-  private final LoadShedder.Progress progress = new LoadShedder.Progress();
   private final Backoff backoff;
   private final Alarm retryAlarm;
   private ServerConnection primary;
@@ -59,6 +58,10 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
     return primary;
   }
 
+  final LoadShedder getShedder() {
+    return this instanceof WriteQueue ? primary.writeShedder : primary.readShedder;
+  }
+
   final boolean hasTimedRequests() {
     return length > 0;
   }
@@ -69,8 +72,8 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
       if (change > 0) {
         request.queuedAtNanos = loop.getNanoTime();
       }
-      primary.loadShedder.recordDeadline(request.deadlineNanos);
-      primary.loadShedder.recordQueueLength(length, length + change);
+      getShedder().recordDeadline(request.deadlineNanos);
+      getShedder().recordQueueLength(length, length + change);
       length += change;
     }
   }
@@ -79,7 +82,7 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
    * As {@link Router#findRejection}. Any thread may call this: recent values of the fields suffice.
    */
   final @Nullable RejectedException findRejection(@Nullable RejectedException bufferExcess) {
-    LoadShedder shedder = primary.loadShedder;
+    LoadShedder shedder = getShedder();
     if (bufferExcess == null && !shedder.rejectsRequest(length)) {
       return null;
     }
@@ -93,9 +96,10 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   /** Repeats every request at the primary of a new epoch. */
   final void changePrimary(ServerConnection newPrimary) {
     abandonAttempts();
-    primary.loadShedder.recordQueueLength(length, 0);
+    getShedder().recordQueueLength(length, 0);
     primary = newPrimary;
-    primary.loadShedder.recordQueueLength(0, length);
+    getShedder().recordQueueLength(0, length);
+    getShedder().recordPrimaryChange();
     retryNow();
   }
 
@@ -118,7 +122,7 @@ abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
   }
 
   final void recordResult(Request request) {
-    primary.loadShedder.recordResult(progress, length, request.queuedAtNanos);
+    getShedder().recordResult(length, request.queuedAtNanos);
   }
 
   final void recordSuccess() {

@@ -73,7 +73,8 @@ final class ServerConnection implements ConnectionHandler {
 
   final WriteScheduler writeScheduler;
   final SubscriptionScheduler subscriptionScheduler;
-  final LoadShedder loadShedder;
+  final LoadShedder writeShedder;
+  final LoadShedder readShedder;
 
   private final ConnectionPool pool;
   private final Address address;
@@ -121,8 +122,8 @@ final class ServerConnection implements ConnectionHandler {
     this.address = address;
     this.writeScheduler = new WriteScheduler(pool.loop, this);
     this.subscriptionScheduler = new SubscriptionScheduler(pool.loop, this);
-    this.loadShedder =
-        new LoadShedder(pool.loop::getNanoTime, pool.sheddingCount, pool.queuedRequestCount);
+    this.writeShedder = new LoadShedder(pool.writeShedders);
+    this.readShedder = new LoadShedder(pool.readShedders);
     this.backoff = new Backoff(pool.loop);
     this.openAlarm = new Alarm(pool.loop, this::requestOpen);
   }

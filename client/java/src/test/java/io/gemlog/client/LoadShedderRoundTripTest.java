@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.agrona.collections.MutableInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -19,10 +18,9 @@ class LoadShedderRoundTripTest {
 
   private record Response(long queuedAtMillis, long dueMillis) {}
 
-  private final LoadShedder.Progress progress = new LoadShedder.Progress();
   private final LoadShedder shedder =
       new LoadShedder(
-          () -> MILLISECONDS.toNanos(this.nowMillis), new AtomicInteger(), new MutableInteger());
+          new LoadShedder.Group(() -> MILLISECONDS.toNanos(this.nowMillis), new AtomicInteger()));
   private final Deque<Long> serverQueue = new ArrayDeque<>();
   private final Deque<Response> responses = new ArrayDeque<>();
   private long nowMillis;
@@ -103,7 +101,7 @@ class LoadShedderRoundTripTest {
         resultCount++;
         pendingCount--;
         shedder.recordQueueLength(pendingCount + 1, pendingCount);
-        shedder.recordResult(progress, pendingCount, MILLISECONDS.toNanos(queuedAtMillis));
+        shedder.recordResult(pendingCount, MILLISECONDS.toNanos(queuedAtMillis));
       }
     }
   }

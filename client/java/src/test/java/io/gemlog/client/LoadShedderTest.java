@@ -8,16 +8,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.agrona.collections.MutableInteger;
 import org.junit.jupiter.api.Test;
 
 class LoadShedderTest {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final MutableInteger totalCount = new MutableInteger();
-  private final LoadShedder.Progress progress = new LoadShedder.Progress();
-  private final LoadShedder shedder =
-      new LoadShedder(() -> this.nowNanos, new AtomicInteger(), totalCount);
+  private final LoadShedder.Group group =
+      new LoadShedder.Group(() -> this.nowNanos, new AtomicInteger());
+  private final LoadShedder shedder = new LoadShedder(group);
   private final Deque<Long> arrivalTimes = new ArrayDeque<>();
   private final List<Long> rejections = new ArrayList<>();
   private long nowNanos;
@@ -133,12 +131,54 @@ class LoadShedderTest {
 
   @Test
   void fixedWindowThatShiftsToOneServerIsNotRejected() {
-    totalCount.value = 10_000;
+    LoadShedder otherShedder = new LoadShedder(group);
+    otherShedder.recordQueueLength(0, 10_000);
     for (int step = 0; step < 10_000; step++) {
-      totalCount.value--;
+      otherShedder.recordQueueLength(10_000 - step, 10_000 - step - 1);
       runQueue(1, 2, 1);
     }
     assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void briefCollapseOfTheRateIsNotOverload() {
+    runQueue(1000, 20, 30);
+    runQueue(2000, 20, 1);
+    runQueue(5000, 20, 30);
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void backlogThatGrowsThroughAFailoverAndAReturnIsNotRejected() {
+    for (int change = 0; change < 2; change++) {
+      new LoadShedder(group).recordPrimaryChange();
+      runQueue(6000, 5, 4);
+    }
+    runQueue(12_000, 3, 4);
+    assertThat(rejections).isEmpty();
+  }
+
+  @Test
+  void overloadIsShedAlthoughPrimariesKeepChanging() {
+    for (int change = 0; change < 40; change++) {
+      shedder.recordPrimaryChange();
+      runQueue(1000, 3, 2);
+    }
+    assertThat(longestQueue).isLessThan(8000 * 2);
+    assertThat(arrivalTimes.size()).isBetween(240 * 2, 250 * 2);
+  }
+
+  @Test
+  void emptyQueueDoesNotPassWhileOtherShortQueuesWait() {
+    runQueue(10_000, 2, 1);
+    for (int queue = 0; queue < 1000; queue++) {
+      shedder.recordQueueLength(0, 1);
+    }
+    shedder.recordResult(/* queueLength= */ 0, nowNanos - TimeUnit.SECONDS.toNanos(1));
+    assertThat(shedder.rejectsRequest(0)).isTrue();
+
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(250);
+    assertThat(shedder.rejectsRequest(0)).isFalse();
   }
 
   @Test
@@ -166,11 +206,15 @@ class LoadShedderTest {
           rejections.add(lastId);
         }
       }
+      while (!arrivalTimes.isEmpty() && nowNanos - arrivalTimes.element() > TIMEOUT_NANOS) {
+        arrivalTimes.remove();
+        shedder.recordQueueLength(arrivalTimes.size() + 1, arrivalTimes.size());
+      }
       longestQueue = Math.max(longestQueue, arrivalTimes.size());
       for (int index = 0; index < completionsPerMilli && !arrivalTimes.isEmpty(); index++) {
         long queuedAtNanos = arrivalTimes.remove();
         shedder.recordQueueLength(arrivalTimes.size() + 1, arrivalTimes.size());
-        shedder.recordResult(progress, arrivalTimes.size(), queuedAtNanos);
+        shedder.recordResult(arrivalTimes.size(), queuedAtNanos);
       }
     }
   }

@@ -14,6 +14,7 @@ import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.WriteCondition.Existence;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.HistoryMark;
+import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
@@ -496,6 +497,44 @@ class WriteTest {
     }
 
     assertThat(rejected).isEqualTo(shedsLoad);
+  }
+
+  @Test
+  void overloadOfReadsRejectsNoWrite() {
+    Queue<Message> answers = new ArrayDeque<>();
+    primary.script =
+        (message, normal) -> {
+          if (message instanceof Read) {
+            answers.add(normal.get());
+            return null;
+          }
+          return normal.get();
+        };
+
+    boolean readRejected = false;
+    for (int step = 0; step < 1000; step++) {
+      readRejected |= client.getState("log").isDone();
+      readRejected |= client.getState("log").isDone();
+      // An empty queue is never rejected, so the second append finds the concurrent one there.
+      var first = client.append("log", DATA);
+      var second = first.thenCompose(_ -> client.append("log", DATA));
+      var concurrent = client.append("log", DATA);
+      cluster.runForMillis(10);
+      cluster.machines.getFirst().getProcess().execute(() -> primary.sendToAll(answers.remove()));
+      assertThat(List.of(second, concurrent))
+          .noneMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    assertThat(readRejected).isTrue();
+  }
+
+  @Test
+  void fullBufferOfReadsRejectsNoWrite() {
+    GemlogClient small = cluster.createClient(builder -> builder.maxPendingRequests(1));
+    small.getState("log");
+    assertThat(small.getState("log")).isCompletedExceptionally();
+
+    cluster.awaitResult(small.append("log", DATA));
   }
 
   @Test
