@@ -49,6 +49,9 @@ final class LogFeed extends FairTask {
   /** The subscriptions whose condition must be tested at every append. */
   private int appendDependentCount;
 
+  /** Whether the log is an unpublished fork, which {@link ShardFeeds} maintains. */
+  boolean staged;
+
   // The current round.
   private int nextIndex;
   private int endIndex;
@@ -149,13 +152,23 @@ final class LogFeed extends FairTask {
       }
     }
     if (change instanceof LogChange.Append append && append.entries().count() > 0) {
-      recent.addAppend(append);
-      roundDue = true;
-      requestSteps();
+      addEntries(append);
     } else if (change instanceof LogChange.Append append
         && ForkProperties.hasStagedKey(append.propertyUpdates())) {
       copySubscriptions().forEach(Subscription::readIfBehind); // A fork has been published.
     }
+  }
+
+  /** Delivers the entries of {@code append}, which has at least one. */
+  void addEntries(LogChange.Append append) {
+    recent.addAppend(append);
+    roundDue = true;
+    requestSteps();
+  }
+
+  /** Loads what {@link #addEntries} reads, and returns an arbitrary value. */
+  int prefetchState() {
+    return subscriptions.size() + recent.getAppendCount();
   }
 
   private void endViolatedSubscriptions(LogChange change, LogState state) {

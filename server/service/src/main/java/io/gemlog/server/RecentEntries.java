@@ -32,8 +32,15 @@ final class RecentEntries {
 
   private int encodedCount;
 
+  /** The result of {@link #encoded}, which all subscriptions of a round share. */
+  private List<Entry> entries = List.of();
+
   RecentEntries(MemoryAccount memory) {
     this.memory = memory;
+  }
+
+  int getAppendCount() {
+    return appends.size();
   }
 
   /** Marks the appends that every subscription will have been offered at the end of a round. */
@@ -80,11 +87,15 @@ final class RecentEntries {
             ? List.of()
             : new ArrayList<>(appends.subList(count, appends.size()));
     encoded = null;
+    entries = List.of();
     encodedCount = 0;
   }
 
   /** Returns consecutive entries up to the end of the log, or none. */
   List<Entry> getEntries() {
+    if (encodedCount == appends.size()) {
+      return entries;
+    }
     if (encoded == null) {
       encoded = new EncodedEntries.Builder((int) costBytes);
     }
@@ -92,7 +103,8 @@ final class RecentEntries {
       Append append = appends.get(encodedCount);
       append.entries().addTo(encoded, append.firstEntryNumber(), append.timestampMillis());
     }
-    return encoded.build();
+    entries = encoded.build();
+    return entries;
   }
 
   private void addCost(long bytes) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscribed logs of one shard, at its primary or a backup, for one epoch. Owned by the loop.
@@ -25,6 +26,9 @@ final class ShardFeeds implements CommitListener {
 
   /** A log without subscribers has no entry here. */
   private final Map<LogName, LogFeed> feeds = new HashMap<>();
+
+  /** The subscriptions that an append without property updates can end. */
+  private int appendDependentCount;
 
   ShardFeeds(
       ShardServices services,
@@ -48,21 +52,47 @@ final class ShardFeeds implements CommitListener {
     return feed == null ? 0 : feed.getSubscriptionCount();
   }
 
+  @Nullable LogFeed findFeed(LogName name) {
+    return feeds.get(name);
+  }
+
   LogFeed addSubscription(LogName name, Subscription subscription) {
-    LogFeed feed =
-        feeds.computeIfAbsent(
-            name, _ -> new LogFeed(services.loop, services.subscriptionQuota.getMemory()));
+    services.appendDispatcher.dispatchAppends();
+    LogFeed feed = feeds.get(name);
+    if (feed == null) {
+      feed = new LogFeed(services.loop, services.subscriptionQuota.getMemory());
+      feed.staged = ForkProperties.isStaged(storage.getLogState(name).properties());
+      feeds.put(name, feed);
+    }
+    appendDependentCount += subscription.dependsOnAppends() ? 1 : 0;
     feed.addSubscription(subscription);
     return feed;
   }
 
   void removeSubscription(LogName name, Subscription subscription) {
+    appendDependentCount -= subscription.dependsOnAppends() ? 1 : 0;
     feeds.computeIfPresent(
         name,
         (_, feed) -> {
           feed.removeSubscription(subscription);
           return feed.getSubscriptionCount() == 0 ? null : feed;
         });
+  }
+
+  /** The storage has committed {@code change}, and no later one. */
+  void onPrimaryCommit(LogChange change) {
+    if (feeds.isEmpty()) {
+      return;
+    }
+    if (appendDependentCount == 0
+        && change instanceof LogChange.Append append
+        && append.propertyUpdates().isEmpty()
+        && append.entries().count() > 0) {
+      services.appendDispatcher.addAppend(this, append);
+    } else {
+      services.appendDispatcher.dispatchAppends();
+      onCommit(change);
+    }
   }
 
   @Override
@@ -72,8 +102,9 @@ final class ShardFeeds implements CommitListener {
       return;
     }
     LogState stored = storage.getLogState(change.name());
+    feed.staged = ForkProperties.isStaged(stored.properties());
     feed.onCommit(
-        ForkProperties.isStaged(stored.properties())
+        feed.staged
             ? new LogChange.Reset(change.name(), ForkProperties.hideIfStaged(stored))
             : change,
         ForkProperties.hideIfStaged(stored));

@@ -330,7 +330,7 @@ final class ShardService implements PrimaryListener {
 
   @Override
   public void onCommit(LogChange change) {
-    feeds.onCommit(change);
+    feeds.onPrimaryCommit(change);
     if (changeWatches != null) {
       changeWatches.onCommit(change.name());
     }

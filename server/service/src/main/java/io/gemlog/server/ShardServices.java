@@ -33,6 +33,7 @@ final class ShardServices implements PrimaryListener.Factory {
   final OldClients oldClients;
   final ListingQueue listings;
   final TenantService tenants;
+  final AppendDispatcher appendDispatcher;
 
   /** The running {@link LogInspector}s. */
   int inspectionCount;
@@ -61,6 +62,7 @@ final class ShardServices implements PrimaryListener.Factory {
     this.oldClients = new OldClients(loop, view);
     this.presence = new PresenceRooms(loop, subscriptionQuota);
     this.listings = new ListingQueue(loop);
+    this.appendDispatcher = new AppendDispatcher(loop);
     this.tenants = new TenantService(loop, view, controllers);
     this.admission = new WriteAdmission(node, storage, metrics, servicesByShard::size);
   }
