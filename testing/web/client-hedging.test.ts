@@ -52,7 +52,10 @@ afterEach(() => {
   vi.useRealTimers();
 });
 
-test("a client keeps a second socket for five minutes after a write", async () => {
+test("a client keeps a second socket for five minutes after a write, without a subscription", async () => {
+  client.close();
+  client = new GemlogClient({ urls: URLS });
+  await vi.advanceTimersByTimeAsync(100);
   expect(other.countOpenSockets()).toBe(0);
   await appendWithin(100);
   expect(other.countOpenSockets()).toBe(1);
@@ -74,6 +77,9 @@ test("a write to a paused server is repeated unchanged on the second socket, and
 });
 
 test("a first write during a pause registers in a new epoch on a new socket", async () => {
+  client.close();
+  client = new GemlogClient({ urls: URLS });
+  await vi.advanceTimersByTimeAsync(100);
   own.delayMillis = 10_000;
   expect(await appendWithin(FAILOVER_MILLIS)).toEqual(["saved"]);
   expect(own.writes).toEqual(["1:0"]);
@@ -151,52 +157,85 @@ test("behind a balancer, the second socket leads to another server", async () =>
 
 test("a client of a single server soon stops looking for another", async () => {
   client.close();
-  await openClient([URLS[0]]);
   own.sockets.length = 0;
+  await openClient([URLS[0]]);
   for (let second = 0; second < 300; second++) {
     await appendWithin(1000);
   }
-  expect(own.sockets).toHaveLength(15);
-  expect(own.countOpenSockets()).toBe(0);
+  expect(own.sockets).toHaveLength(1 + 15);
+  expect(own.countOpenSockets()).toBe(1);
 });
 
-/** Delivers an entry, and waits for the random delay of the second socket. */
 async function deliverEntry(): Promise<void> {
   own.deliverEntry();
   await vi.advanceTimersByTimeAsync(2100);
 }
 
-test("a viewer keeps a second socket for five minutes after a new entry", async () => {
-  await deliverEntry();
-  expect([...other.watches.values()]).toEqual([own.serverId]);
-  await vi.advanceTimersByTimeAsync(200_000);
-  await deliverEntry();
-  await vi.advanceTimersByTimeAsync(200_000);
-  expect(other.countOpenSockets()).toBe(1);
-  await vi.advanceTimersByTimeAsync(101_000);
-  expect(other.countOpenSockets()).toBe(0);
-});
-
-test.each([
-  [290, 1],
-  [310, 0],
-])(
-  "a viewer of a log whose last entry is %i s old has %i second sockets",
-  async (ageSeconds, expectedCount) => {
-    client.close();
-    own.storedEntryMillis = Date.now() - 1000 * ageSeconds;
-    await openClient(URLS);
-    await vi.advanceTimersByTimeAsync(2100);
-    expect(other.countOpenSockets()).toBe(expectedCount);
-  },
-);
-
-test("a viewer leaves a paused server that the cluster has removed", async () => {
-  await deliverEntry();
+async function expectViewerToLeavePausedServer(): Promise<void> {
   own.delayMillis = 10_000;
   other.reportSuspicion(own.serverId);
   await vi.advanceTimersByTimeAsync(25);
   expect(countLiveReads(other)).toBe(1);
+}
+
+test("a viewer that has just opened an empty log leaves a paused server", () =>
+  expectViewerToLeavePausedServer());
+
+test("a viewer of a log that is idle for an hour leaves a paused server", async () => {
+  await vi.advanceTimersByTimeAsync(3_600_000);
+  await expectViewerToLeavePausedServer();
+  expect(other.sockets).toHaveLength(1);
+});
+
+test("a viewer replaces a lost second socket without a further entry", async () => {
+  await vi.advanceTimersByTimeAsync(60_000);
+  other.sockets[0].onclose?.({ code: 1006 });
+  await vi.advanceTimersByTimeAsync(2100);
+  await expectViewerToLeavePausedServer();
+});
+
+test("a viewer that has moved opens another second socket after the failover", async () => {
+  await expectViewerToLeavePausedServer();
+  own.delayMillis = 1;
+  await vi.advanceTimersByTimeAsync(100);
+  expect(own.countOpenSockets()).toBe(0);
+  await vi.advanceTimersByTimeAsync(2000);
+  expect([...own.watches.values()]).toEqual([other.serverId]);
+});
+
+test("a viewer backs off while a server closes each second socket", async () => {
+  for (let second = 0; second < 300; second++) {
+    other.sockets.at(-1)!.onclose?.({ code: 1013 });
+    await vi.advanceTimersByTimeAsync(1000);
+  }
+  expect(other.sockets).toHaveLength(5);
+});
+
+test("a hidden page keeps a second socket only for some minutes after a new entry", async () => {
+  client.close();
+  let notifyChange = () => {};
+  const page = {
+    hidden: true,
+    addEventListener: (_: string, listener: () => void) =>
+      (notifyChange = listener),
+  };
+  vi.stubGlobal("document", page);
+  await openClient(URLS);
+  expect(other.countOpenSockets()).toBe(0);
+  await deliverEntry();
+  await vi.advanceTimersByTimeAsync(290_000);
+  expect(other.countOpenSockets()).toBe(1);
+  await vi.advanceTimersByTimeAsync(11_000);
+  expect(other.countOpenSockets()).toBe(0);
+  page.hidden = false;
+  notifyChange();
+  await vi.advanceTimersByTimeAsync(2100);
+  expect(other.countOpenSockets()).toBe(1);
+});
+
+test("a viewer leaves a paused server that the cluster has removed", async () => {
+  await deliverEntry();
+  await expectViewerToLeavePausedServer();
   expect(other.sockets).toHaveLength(1);
 });
 
@@ -229,6 +268,7 @@ test("a viewer stays at a removed server that answers, and watches it again", as
 test("servers of version 0.2.0 get no watch, and no second socket of a viewer", async () => {
   client.close();
   own.serverId = other.serverId = undefined;
+  other.watches.clear();
   await openClient(URLS);
   await deliverEntry();
   expect(other.countOpenSockets()).toBe(0);

@@ -21,11 +21,15 @@ beforeEach(async () => {
     { length: CLIENT_COUNT },
     () => new GemlogClient({ urls: URLS }),
   );
+  await vi.advanceTimersByTimeAsync(100);
+});
+
+async function subscribeClients(): Promise<void> {
   clients.forEach((client) =>
     client.subscribe("document", { onPage() {}, onError() {} }),
   );
   await vi.advanceTimersByTimeAsync(100);
-});
+}
 
 afterEach(() => {
   clients.forEach((client) => client.close());
@@ -39,6 +43,7 @@ function listUrls(): (string | undefined)[] {
 }
 
 test("the clients of a failed server spread over all others", async () => {
+  await subscribeClients();
   const movedClients = clients.filter(
     (client) => client.getStatus().url === URLS[0],
   );
@@ -63,6 +68,10 @@ test("a client waits for its first handshake with slow servers, and starts at mo
 });
 
 test("the idle clients of a failed server reconnect over a second, and one that appends at once", async () => {
+  clients.forEach((client) => client.close());
+  servers.forEach((server) => (server.serverId = undefined)); // No viewer has a second socket.
+  clients = clients.map(() => new GemlogClient({ urls: URLS }));
+  await subscribeClients();
   await vi.advanceTimersByTimeAsync(31_000);
   const [writer, ...viewers] = clients.filter(
     (client) => client.getStatus().url === URLS[0],
@@ -80,9 +89,11 @@ test("the idle clients of a failed server reconnect over a second, and one that 
 });
 
 test("clients return with their subscriptions once their server is ready, and stay connected meanwhile", async () => {
+  await subscribeClients();
   const [home] = servers;
   const initialUrls = listUrls();
-  const initialCounts = servers.map((server) => server.countOpenSockets());
+  const countSockets = () =>
+    servers.reduce((sum, server) => sum + server.countOpenSockets(), 0);
   home.crash();
   await vi.advanceTimersByTimeAsync(RECONNECTION_MILLIS);
   const states = new Set<string>();
@@ -92,18 +103,17 @@ test("clients return with their subscriptions once their server is ready, and st
 
   Object.assign(home, { running: true, ready: false });
   await vi.advanceTimersByTimeAsync(61_000);
-  expect(home.countOpenSockets()).toBe(0);
+  expect(listUrls()).not.toContain(URLS[0]);
+  expect(countSockets()).toBe(2 * CLIENT_COUNT);
   home.ready = true;
   home.targets.length = 0;
   await vi.advanceTimersByTimeAsync(121_000);
 
   expect(initialUrls).toContain(URLS[0]);
   expect(listUrls()).toEqual(initialUrls);
-  expect(servers.map((server) => server.countOpenSockets())).toEqual(
-    initialCounts,
-  );
+  expect(countSockets()).toBe(2 * CLIENT_COUNT);
   expect(
     home.targets.filter((target) => target.includes("live=sse")),
-  ).toHaveLength(initialCounts[0]);
+  ).toHaveLength(initialUrls.filter((url) => url === URLS[0]).length);
   expect([...states]).toEqual(["connected"]);
 });

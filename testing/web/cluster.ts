@@ -8,7 +8,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 /** TESTED_COMMAND selects another build, such as a release's bin/gemlog. */
-const GEMLOG =
+export const GEMLOG =
   process.env.TESTED_COMMAND ??
   fileURLToPath(new URL("../../gemlog", import.meta.url));
 

@@ -24,8 +24,6 @@ export class FakeServer {
   /** Applies to the answers to later messages. */
   delayMillis = 1;
   handshakeMillis = 1;
-  /** The timestamp of an entry with which each read starts. */
-  storedEntryMillis?: number;
   writeStatus = 200;
   running = true;
   ready = true;
@@ -55,7 +53,7 @@ export class FakeServer {
 
   /** Sends an empty entry to the latest live read of each socket. */
   deliverEntry(): void {
-    const event = this.encodeDataEvent(0);
+    const event = this.encodeDataEvent();
     this.liveReadIds.forEach((requestId, socket) =>
       socket.emitMessage(
         MessageKind.ChunkEnd,
@@ -66,8 +64,8 @@ export class FakeServer {
     );
   }
 
-  private encodeDataEvent(timestampMillis: number): string {
-    return `data:[{"number":${++this.entryCount},"timestampMillis":${timestampMillis},"base64":""}]\n`;
+  private encodeDataEvent(): string {
+    return `data:[{"number":${++this.entryCount},"timestampMillis":0,"base64":""}]\n`;
   }
 
   reportSuspicion(serverId?: number): void {
@@ -134,12 +132,7 @@ export class FakeServer {
         target.includes("live=sse") ? MessageKind.ChunkEnd : MessageKind.End,
         requestId,
         { ":status": status },
-        encodeText(
-          (this.storedEntryMillis === undefined
-            ? ""
-            : this.encodeDataEvent(this.storedEntryMillis)) +
-            FakeServer.CONTROL_EVENT,
-        ),
+        encodeText(FakeServer.CONTROL_EVENT),
       );
     }
   }

@@ -180,6 +180,7 @@ test("a second socket replaces the first, and a lost socket leaves no state", as
 test("a tab that acknowledges nothing gets one window, and later only the latest value", async () => {
   const slow = await joinOnRawSocket(urls[0], "notes/slow");
   const quick = joinPresence(connectAs("viewer", urls[0]), "notes/slow");
+  await pollValue(() => quick.events).toContain("ada=epoch 1");
   const { presence } = joinPresence(connectAs("bob", urls[1]), "notes/slow");
   for (let step = 0; step < 30; step++) {
     const value = `<${step}>`.padEnd(4000);

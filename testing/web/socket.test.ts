@@ -19,6 +19,7 @@ import {
 import { Cluster } from "./cluster.js";
 
 const MAX_STREAMS = 20;
+const MAX_CONNECTIONS = 80;
 
 let cluster: Cluster;
 let url: string;
@@ -26,6 +27,7 @@ let url: string;
 beforeAll(async () => {
   cluster = await Cluster.start({
     GEMLOG_HTTP_DRAIN_DELAY: "1s",
+    GEMLOG_HTTP_MAX_CONNECTIONS: String(MAX_CONNECTIONS),
     GEMLOG_HTTP_MAX_LIVE_READERS: String(2 * MAX_STREAMS),
     GEMLOG_HTTP_MAX_STREAMS: String(MAX_STREAMS),
     GEMLOG_HTTP_TRANSFER_TIMEOUT: "3s",
@@ -61,6 +63,26 @@ test("the handshake checks the host", async () => {
     headers: { host: "unlisted.example" },
   });
   await expect(once(socket, "open")).rejects.toThrow("403");
+});
+
+test("a standby socket leaves the last eighth of the connections to other clients", async () => {
+  const sendWatch = async () => {
+    const { socket } = await openSocket();
+    socket.send(encodeMessage(MessageKind.Watch, 2));
+    socket.send(encodeMessage(MessageKind.Ping, 0));
+    return Promise.race([
+      once(socket, "message").then(() => "open"),
+      once(socket, "close").then(([code]) => code),
+    ]);
+  };
+  expect(await sendWatch()).toBe("open");
+  for (let count = 1; count < (MAX_CONNECTIONS * 7) / 8; count++) {
+    await openSocket();
+  }
+  expect(await sendWatch()).toBe(1013);
+  const { socket, findStatus } = await openSocket();
+  socket.send(encodeLiveRead(1, "near-limit"));
+  await pollValue(() => findStatus(1)).toBe("200");
 });
 
 test.each([

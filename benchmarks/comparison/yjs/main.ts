@@ -1,6 +1,8 @@
 /**
- * Usage: compare-yjs gemlog|hocuspocus [--servers N] [--cores-per-server N] [--threads N] [-- BENCH_ARGUMENTS]
+ * Usage: compare-yjs gemlog|hocuspocus [--servers N] [--cores-per-server N] [--threads N] [--pause]
+ * [-- BENCH_ARGUMENTS]
  *
+ * With `--pause`, the first server is paused for the measured period.
  * Prints one line of JSON, and exits with status 1 if the document of any tab is wrong.
  */
 
@@ -10,9 +12,9 @@ import { readFileSync } from "node:fs";
 import { availableParallelism } from "node:os";
 import { createHistogram } from "node:perf_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { Worker } from "node:worker_threads";
+import { GEMLOG } from "../../../testing/web/cluster.ts";
 import { CoreAssignment } from "../../../testing/web/core-assignment.ts";
 import { DEPLOYERS } from "./deployments.ts";
 import { getClockMillis, LATENCY_NAMES, type Recorder } from "./recorder.ts";
@@ -23,7 +25,6 @@ type WorkerResult = Pick<Recorder, "histograms" | "counts"> & {
   hashes: ContentHashes;
 };
 
-const GEMLOG = fileURLToPath(new URL("../../../gemlog", import.meta.url));
 const CLOCK_TICKS_PER_SECOND = 100;
 /** Hocuspocus then has stored and unloaded its documents. */
 const UNLOAD_MILLIS = 3000;
@@ -37,6 +38,7 @@ const {
     servers: { type: "string", default: "4" },
     "cores-per-server": { type: "string", default: "1" },
     threads: { type: "string" },
+    pause: { type: "boolean", default: false },
   },
   allowPositionals: true,
 });
@@ -114,7 +116,9 @@ async function measureResources() {
   console.error("measuring");
   const serverSeconds = readCpuSeconds(pids);
   const clientSeconds = readCpuSeconds([process.pid]);
+  if (options.pause) process.kill(pids[0], "SIGSTOP");
   await sleep(durationMillis);
+  if (options.pause) process.kill(pids[0], "SIGCONT");
   return {
     serverCpuCores:
       ((readCpuSeconds(pids) - serverSeconds) * 1000) / durationMillis,

@@ -136,7 +136,7 @@ export class Connector {
     this.waiters.forEach((resolve) => resolve(connection));
     this.onStatus({ state: "connected", url: connection.url });
     connection.recordActivity();
-    this.standby.findConnection(connection); // It now watches this server.
+    this.standby.setMainConnection(connection);
     const homeConnection = await this.home.awaitReturn(connection);
     if (homeConnection) {
       connection.closeGracefully("the client has returned to its first server");

@@ -3,7 +3,6 @@ import { formatTarget, parseEvents } from "./http-api.js";
 import { checkOptions } from "./options.js";
 import { createReadRequest } from "./read-request.js";
 import type { Requester } from "./requester.js";
-import { STANDBY_TIMEOUT_MILLIS } from "./standby.js";
 import { addAbortListener, sleep } from "./timing.js";
 import type { Connection } from "./connection.js";
 import type {
@@ -109,12 +108,17 @@ export class LogFollower {
       this.since = undefined;
     }
     // Every open tab renews its awareness state, so that is no sign of a user.
-    if (hasEntries && typeof this.log === "string" && this.connection) {
-      this.connection.recordActivity();
+    if (typeof this.log === "string" && this.connection) {
+      const { standby } = this.requester.connector;
       this.connection.probeCluster = this.probeCluster;
-      const ageMillis = Date.now() - page.entries.at(-1)!.timestampMillis;
-      if (this.upToDate || ageMillis < STANDBY_TIMEOUT_MILLIS) {
-        this.requester.connector.standby.recordDelivery(this.connection);
+      if (this.upToDate === undefined) {
+        standby.addFollower(this.controller.signal);
+      }
+      if (hasEntries) {
+        this.connection.recordActivity();
+      }
+      if (hasEntries && this.upToDate) {
+        standby.recordDelivery();
       }
     }
     const flagsChanged =

@@ -1,39 +1,67 @@
 import type { Connection } from "./connection.js";
-import { addAbortListener } from "./timing.js";
+import { addAbortListener, getFailoverDelayMillis } from "./timing.js";
 
-/** A client that has neither written nor received a new entry for this long closes its standby connection. */
-export const STANDBY_TIMEOUT_MILLIS = 300_000;
+/** How long a write, or an entry for a hidden page, keeps the standby connection open. */
+const STANDBY_TIMEOUT_MILLIS = 300_000;
 /** A balancer may lead several attempts to the server in use. */
 const ATTEMPTS_PER_ROUND = 3;
-/** One edit would otherwise make all viewers of a large room connect at once. */
-const MAX_VIEWER_DELAY_MILLIS = 2000;
+/** All clients of a failed server would otherwise connect at once. */
+const MAX_REOPEN_DELAY_MILLIS = 2000;
 const FIRST_ROUND_INTERVAL_MILLIS = 1000;
 const MAX_ROUND_INTERVAL_MILLIS = 300_000;
+/** A server that lacks connections closes a standby one sooner, which counts as a failed round. */
+const MIN_STABLE_MILLIS = 30_000;
 
 /** Returns a new connection, preferably to another server than that of `main`, or throws. */
 export type StandbyDialer = (main: Connection) => Promise<Connection>;
 
 /**
- * The second connection of a client that writes, or follows a log that changes. It leads to another
- * server, which watches the first one, and carries only hedges.
+ * The second connection of a client that writes or follows a log. It leads to another server, which
+ * watches the first one, and carries only hedges. See journal/server-watches.md.
  */
 export class Standby {
+  private main?: Connection;
   private connection?: Connection;
   private round?: Promise<void>;
   private nextRoundMillis = 0;
   private roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
-  private usedMillis = 0;
-  private viewerTimer?: ReturnType<typeof setTimeout>;
+  private usedMillis = -Infinity;
+  private followerCount = 0;
+  private hasFailedOver = false;
+  private roundTimer?: ReturnType<typeof setTimeout>;
   private idleTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
     private readonly dial: StandbyDialer,
     private readonly lifetime: AbortSignal,
   ) {
+    globalThis.document?.addEventListener(
+      "visibilitychange",
+      () => this.scheduleRound(),
+      { signal: lifetime },
+    );
     addAbortListener(lifetime, () => {
-      clearTimeout(this.viewerTimer);
+      clearTimeout(this.roundTimer);
       this.closeConnection();
     });
+  }
+
+  /** Must follow each change of the connection in use. */
+  setMainConnection(main: Connection): void {
+    this.main = main;
+    this.scheduleRound();
+  }
+
+  /** Counts a subscription that has got its first page, until `signal` aborts. */
+  addFollower(signal: AbortSignal): void {
+    this.followerCount++;
+    addAbortListener(signal, () => this.followerCount--);
+    this.scheduleRound();
+  }
+
+  recordDelivery(): void {
+    this.usedMillis = performance.now();
+    this.scheduleRound();
   }
 
   /** Returns the open connection, unless the client has since moved to its server. */
@@ -53,38 +81,67 @@ export class Standby {
     const connection = this.findConnection(main);
     this.connection = undefined;
     this.nextRoundMillis = 0;
+    this.roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
+    this.hasFailedOver = true;
     clearTimeout(this.idleTimer);
+    clearTimeout(this.roundTimer);
+    this.roundTimer = undefined;
     return connection;
-  }
-
-  /** Records a new entry on `main`, and opens a connection after a random delay. */
-  recordDelivery(main: Connection): void {
-    this.usedMillis = performance.now();
-    if (
-      main.supportsWatches() &&
-      !this.findConnection(main) &&
-      this.usedMillis >= this.nextRoundMillis
-    ) {
-      this.viewerTimer ??= setTimeout(() => {
-        this.viewerTimer = undefined;
-        void this.openConnection(main);
-      }, Math.random() * MAX_VIEWER_DELAY_MILLIS);
-    }
   }
 
   /** Records a write on `main`. Resolves once a connection is open, or none can be opened now. */
   async openConnection(main: Connection): Promise<void> {
     this.usedMillis = performance.now();
-    if (
-      main.isOpen() &&
-      !this.findConnection(main) &&
-      this.usedMillis >= this.nextRoundMillis
-    ) {
-      this.round ??= this.runRound(main).finally(
-        () => (this.round = undefined),
-      );
+    if (this.usedMillis >= this.nextRoundMillis) {
+      this.startRound(main);
     }
     await this.round;
+  }
+
+  private isWatchNeeded(): boolean {
+    return (
+      this.followerCount > 0 &&
+      (!globalThis.document?.hidden || this.getRemainingMillis() > 0)
+    );
+  }
+
+  private getRemainingMillis(): number {
+    return this.usedMillis + STANDBY_TIMEOUT_MILLIS - performance.now();
+  }
+
+  /** Only a client's first round starts at once, since the next entry may fall into a pause. */
+  private scheduleRound(): void {
+    const { main } = this;
+    if (
+      !main?.isOpen() ||
+      !main.supportsWatches() ||
+      this.findConnection(main) ||
+      this.round ||
+      this.roundTimer !== undefined ||
+      !this.isWatchNeeded()
+    ) {
+      return;
+    }
+    if (this.nextRoundMillis === 0 && !this.hasFailedOver) {
+      return this.startRound(main);
+    }
+    this.roundTimer = setTimeout(
+      () => {
+        this.roundTimer = undefined;
+        this.startRound(this.main!);
+      },
+      Math.max(0, this.nextRoundMillis - performance.now()) +
+        getFailoverDelayMillis(MAX_REOPEN_DELAY_MILLIS),
+    );
+  }
+
+  private startRound(main: Connection): void {
+    if (main.isOpen() && !this.findConnection(main)) {
+      this.round ??= this.runRound(main).finally(() => {
+        this.round = undefined;
+        this.scheduleRound();
+      });
+    }
   }
 
   private async runRound(main: Connection): Promise<void> {
@@ -96,8 +153,8 @@ export class Standby {
         break;
       }
       if (this.findConnection(main)) {
-        this.roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
         this.closeWhenIdle();
+        void this.reopenWhenClosed(this.connection);
         break;
       }
     }
@@ -108,9 +165,19 @@ export class Standby {
     );
   }
 
+  private async reopenWhenClosed(connection: Connection): Promise<void> {
+    const openedMillis = performance.now();
+    await connection.closed;
+    if (performance.now() - openedMillis >= MIN_STABLE_MILLIS) {
+      this.roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
+    }
+    this.scheduleRound();
+  }
+
   private closeWhenIdle(): void {
-    const delayMillis =
-      this.usedMillis + STANDBY_TIMEOUT_MILLIS - performance.now();
+    const delayMillis = this.isWatchNeeded()
+      ? STANDBY_TIMEOUT_MILLIS
+      : this.getRemainingMillis();
     if (delayMillis > 0) {
       this.idleTimer = setTimeout(() => this.closeWhenIdle(), delayMillis);
     } else {

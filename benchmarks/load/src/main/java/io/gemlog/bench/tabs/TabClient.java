@@ -25,7 +25,6 @@ import java.util.function.Supplier;
 final class TabClient {
   private static final String AWARENESS_PARAMETER = "&awareness=default";
   private static final int MIN_READ_INTERVAL_MILLIS = 50;
-  private static final int STANDBY_TIMEOUT_MILLIS = 300_000;
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int MAX_BATCH_ENTRIES = 10_000;
   private static final int PRODUCER_ID_BYTES = 15;
@@ -99,7 +98,6 @@ final class TabClient {
     private final Consumer<LivePage> pageHandler;
     private final String startPosition;
     private String nextOffset = "";
-    private boolean upToDate;
 
     Follower(String target, String startPosition, Consumer<LivePage> pageHandler) {
       this.target = target;
@@ -143,13 +141,13 @@ final class TabClient {
         context.checker.getViolations().add("target=" + target + ": " + e.getMessage());
         return;
       }
-      nextOffset = page.nextOffset();
-      if (!page.entries().isEmpty() && !target.endsWith(AWARENESS_PARAMETER)) {
-        long ageMillis = loop.getClockMillis() - page.entries().getLast().timestampMillis();
-        connector.recordEntries(
-            /* recent= */ upToDate || ageMillis < STANDBY_TIMEOUT_MILLIS, this::probeCluster);
+      if (!target.endsWith(AWARENESS_PARAMETER)) {
+        connector.recordPage(!page.entries().isEmpty(), this::probeCluster);
+        if (nextOffset.isEmpty()) {
+          connector.standby.addFollower();
+        }
       }
-      upToDate = page.upToDate();
+      nextOffset = page.nextOffset();
       pageHandler.accept(page);
     }
   }

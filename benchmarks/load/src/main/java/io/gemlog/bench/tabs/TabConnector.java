@@ -72,12 +72,11 @@ final class TabConnector {
     }
   }
 
-  void recordEntries(boolean recent, Runnable clusterProbe) {
+  void recordPage(boolean hasEntries, Runnable clusterProbe) {
     if (socket != null) {
-      socket.recordActivity();
       socket.setClusterProbe(clusterProbe);
-      if (recent) {
-        standby.recordDelivery(socket);
+      if (hasEntries) {
+        socket.recordActivity();
       }
     }
   }
@@ -185,6 +184,7 @@ final class TabConnector {
     Collections.rotate(servers, -1 - servers.indexOf(opened.server));
     context.addConnectedTabs(opened.server, 1);
     opened.recordActivity();
+    standby.setMainSocket(opened);
     while (socket != null && !waiters.isEmpty()) {
       waiters.remove().accept(opened);
     }
@@ -192,6 +192,7 @@ final class TabConnector {
 
   private void handleLoss(TabSocket lost) {
     if (!lost.equals(socket)) {
+      standby.handleLoss(lost);
       return;
     }
     socket = null;

@@ -1,26 +1,32 @@
 package io.gemlog.bench.tabs;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The second socket of a tab that writes or gets new entries, like the browser client's Standby. It
- * omits the close after 5 minutes without either. Owned by the loop.
+ * The second socket of a tab, like the browser client's Standby in a visible page. Owned by the
+ * loop.
  */
 final class TabStandby {
   private static final int ATTEMPTS_PER_ROUND = 3;
-  private static final int MAX_VIEWER_DELAY_MILLIS = 2000;
+  private static final int MAX_REOPEN_DELAY_MILLIS = 2000;
+  private static final long MIN_STABLE_MILLIS = 30_000;
   private static final long FIRST_ROUND_INTERVAL_MILLIS = 1000;
   private static final long MAX_ROUND_INTERVAL_MILLIS = 300_000;
 
   private final TabConnector connector;
   private final List<Runnable> waiters = new ArrayList<>(0);
   private @Nullable TabSocket socket;
+  private @Nullable TabSocket mainSocket;
+  private boolean following;
+  private boolean failedOver;
+  private long openedMillis;
   private boolean dialing;
-  private boolean dialDelayed;
+  private @Nullable Object roundTimer;
   private long nextRoundMillis;
   private long roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
 
@@ -38,25 +44,62 @@ final class TabStandby {
     return socket;
   }
 
-  void recordDelivery(TabSocket main) {
-    if (!dialDelayed
-        && main.supportsWatches()
-        && findSocket(main) == null
-        && connector.getMillis() >= nextRoundMillis) {
-      dialDelayed = true;
-      connector.scheduleTask(
-          ThreadLocalRandom.current().nextDouble(MAX_VIEWER_DELAY_MILLIS),
-          () -> {
-            dialDelayed = false;
-            openSocket(main, () -> {});
-          });
+  void setMainSocket(TabSocket main) {
+    mainSocket = main;
+    scheduleRound();
+  }
+
+  void addFollower() {
+    following = true;
+    scheduleRound();
+  }
+
+  /** Must follow the loss of any socket but the one in use. */
+  void handleLoss(TabSocket lost) {
+    if (lost.equals(socket)) {
+      if (connector.getMillis() - openedMillis >= MIN_STABLE_MILLIS) {
+        roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
+      }
+      scheduleRound();
     }
+  }
+
+  private void scheduleRound() {
+    TabSocket main = mainSocket;
+    if (main == null
+        || main.findLossReason() != null
+        || !main.supportsWatches()
+        || findSocket(main) != null
+        || dialing
+        || roundTimer != null
+        || !following) {
+      return;
+    }
+    if (nextRoundMillis == 0 && !failedOver) {
+      openSocket(main, () -> {});
+      return;
+    }
+    Object timer = new Object();
+    roundTimer = timer;
+    connector.scheduleTask(
+        Math.max(0, nextRoundMillis - connector.getMillis())
+            + connector.sampleFailoverDelayMillis(MAX_REOPEN_DELAY_MILLIS),
+        () -> {
+          if (timer.equals(roundTimer)) {
+            roundTimer = null;
+            openSocket(requireNonNull(mainSocket), () -> {});
+            scheduleRound();
+          }
+        });
   }
 
   @Nullable TabSocket takeSocket(TabSocket main) {
     TabSocket taken = findSocket(main);
     socket = null;
     nextRoundMillis = 0;
+    roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
+    failedOver = true;
+    roundTimer = null;
     return taken;
   }
 
@@ -79,7 +122,7 @@ final class TabStandby {
     return dialed -> {
       socket = dialed;
       if (findSocket(main) != null) {
-        roundIntervalMillis = FIRST_ROUND_INTERVAL_MILLIS;
+        openedMillis = connector.getMillis();
       } else if (dialed != null && attemptCount < ATTEMPTS_PER_ROUND) {
         connector.dialStandby(main, createDialHandler(main, attemptCount + 1));
         return;
@@ -90,6 +133,7 @@ final class TabStandby {
       List<Runnable> continuations = List.copyOf(waiters);
       waiters.clear();
       continuations.forEach(Runnable::run);
+      scheduleRound();
     };
   }
 

@@ -36,6 +36,12 @@ final class AdmissionLimit {
             "%s=%d exceeds http-max-%s=%d".formatted(noun, newCount, noun, limit));
   }
 
+  /** Returns whether less than an eighth of the limit is free. */
+  boolean isNearLimit() {
+    int limit = currentLimit.getAsInt();
+    return count.get() > limit - limit / 8;
+  }
+
   int getCount() {
     return count.get();
   }

@@ -58,6 +58,7 @@ final class HttpWorker {
   /** The connections whose latest input ended within a request, least recent first. */
   final SequencedSet<Http1Connection> incompleteSenders = new LinkedHashSet<>();
 
+  final AdmissionLimit connectionLimit;
   final AdmissionLimit streamLimit;
   final Http1Encoder http1Encoder = new Http1Encoder();
   final HttpMetrics metrics = new HttpMetrics();
@@ -74,7 +75,6 @@ final class HttpWorker {
   private final @Nullable NodeCredentials credentials;
   private final Map<String, Route> routes;
   private final List<String> prefixes;
-  private final AdmissionLimit connectionLimit;
   private final Map<Channel, HttpConnection> connections = new HashMap<>();
 
   /** The connections that each sweep visits, which excludes the WebSockets without a transfer. */

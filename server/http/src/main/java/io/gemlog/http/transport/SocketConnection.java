@@ -101,9 +101,18 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
           exchange.notifyChunk(ByteBufUtil.getBytes(message.body()));
         }
       }
-      case WATCH -> worker.watches.addWatch(this, /* serverId= */ message.requestId());
+      case WATCH -> watchServer(/* serverId= */ message.requestId());
       case HELLO, DRAINING, HEARTBEAT, SUSPICION ->
           throw new DecoderException("only a server may send kind=" + message.kind());
+    }
+  }
+
+  /** A standby socket must not take the connection that another tab needs as its first. */
+  private void watchServer(int serverId) {
+    if (exchanges.isEmpty() && worker.connectionLimit.isNearLimit()) {
+      closeWithStatus(WebSocketCloseStatus.TRY_AGAIN_LATER);
+    } else {
+      worker.watches.addWatch(this, serverId);
     }
   }
 
