@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A growable output buffer. Fixed-width integers are little-endian; variable-length are LEB128. */
@@ -25,25 +24,34 @@ public final class ByteWriter {
     void writeBytes(byte[] array, int offset, int length);
   }
 
+  /** Supplies the arrays of a growing writer. */
+  public interface Allocator {
+    /**
+     * Returns an array of at least {@code length} bytes, with any contents. The writer copies
+     * {@code previous} into it at once, and does not use {@code previous} afterwards.
+     */
+    byte[] replaceArray(byte[] previous, int length);
+  }
+
   /** The bit of each byte that says that a variable-length integer continues. */
   static final long CONTINUATION_BITS = 0x8080808080808080L;
 
   private static final int STREAM_BUFFER_BYTES = 256;
 
-  private final IntFunction<byte[]> allocator;
+  private final Allocator allocator;
   private @Nullable Sink sink;
   private byte[] array;
   private int size;
   private int version = 1;
 
   public ByteWriter(int initialCapacity) {
-    this(initialCapacity, byte[]::new);
+    this(new byte[initialCapacity], (previous, length) -> new byte[length]);
   }
 
-  /** {@code allocator} returns an array of at least the given length, with any contents. */
-  public ByteWriter(int initialCapacity, IntFunction<byte[]> allocator) {
+  /** Starts empty, and overwrites {@code array}. */
+  public ByteWriter(byte[] array, Allocator allocator) {
+    this.array = array;
     this.allocator = allocator;
-    array = new byte[initialCapacity];
   }
 
   /** Returns the bytes that {@code encoder} writes, in version 1 unless it sets another. */
@@ -230,7 +238,7 @@ public final class ByteWriter {
   private void growArray(int additionalBytes) {
     // Without the eighth, the field after a long value would double the array again.
     int capacity = Math.max(size + additionalBytes + additionalBytes / 8, array.length * 2);
-    byte[] larger = allocator.apply(capacity);
+    byte[] larger = allocator.replaceArray(array, capacity);
     System.arraycopy(array, 0, larger, 0, size);
     array = larger;
   }

@@ -4,6 +4,8 @@ import io.gemlog.protocol.HeapSize;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The heap buffers that the connections of one loop share, so that an idle connection holds none.
@@ -13,14 +15,15 @@ final class FrameBuffers {
   /** The most that one read takes from a socket. */
   static final int MAX_READ_BYTES = 256 << 10;
 
-  private static final int INITIAL_WRITER_BYTES = 512;
   private static final int MAX_POOLED_BYTES = 8 << 20;
 
   /**
-   * A longer array is kept for the next large message. In the pool it would go to any connection,
-   * and that message would grow another writer.
+   * A frame starts in the shortest array and returns each that it outgrows. Otherwise every open
+   * frame would in time hold a long one, and overflow the pool. See journal/collection-pauses.md.
    */
-  private static final int MAX_POOLED_WRITER_BYTES = 3 * NettyConnection.TARGET_FRAME_BYTES;
+  private static final int[] POOLED_LENGTHS = {
+    512, 2 << 10, 8 << 10, 32 << 10, 2 * NettyConnection.TARGET_FRAME_BYTES
+  };
 
   /** Aborts the encoding of a message for which {@link Frames#encodeLargeFrame} needs no array. */
   static final class LargeMessageException extends RuntimeException {
@@ -36,7 +39,9 @@ final class FrameBuffers {
 
   private final SpareArrays outputArrays = new SpareArrays();
   private final byte[] decodeArray = new byte[MAX_READ_BYTES];
-  private final Deque<ByteWriter> writers = new ArrayDeque<>();
+  private final List<Deque<byte[]>> pools =
+      Stream.<Deque<byte[]>>generate(ArrayDeque::new).limit(POOLED_LENGTHS.length).toList();
+  private final ByteWriter.Allocator allocator = this::replaceArray;
   private int pooledBytes;
 
   /** Returns the array in which a frame that arrived in one read is decoded. */
@@ -46,32 +51,54 @@ final class FrameBuffers {
 
   /** Returns a writer that holds the header of an open frame. */
   ByteWriter acquireFrame() {
-    ByteWriter writer = writers.pollLast();
-    if (writer == null) {
-      writer = new ByteWriter(INITIAL_WRITER_BYTES, this::allocateOutputArray);
-    } else {
-      pooledBytes -= writer.getArray().length;
-    }
+    ByteWriter writer = new ByteWriter(acquireArray(0), allocator);
     Frames.openFrame(writer);
     return writer;
   }
 
   void releaseFrame(ByteWriter writer) {
-    int capacity = writer.getArray().length;
-    if (capacity > MAX_POOLED_WRITER_BYTES) {
-      outputArrays.releaseArray(writer.getArray());
-    } else if (pooledBytes + capacity <= MAX_POOLED_BYTES) {
-      pooledBytes += capacity;
-      writers.addLast(writer);
-    }
+    releaseArray(writer.getArray());
   }
 
-  private byte[] allocateOutputArray(int length) {
+  private byte[] replaceArray(byte[] previous, int length) {
     if (length > HeapSize.MAX_UNROUNDED_BYTES) {
       throw new LargeMessageException();
     }
-    byte[] spare =
-        length > MAX_POOLED_WRITER_BYTES ? outputArrays.acquireArray(length) : SpareArrays.EMPTY;
-    return spare.length > 0 ? spare : new byte[length];
+    byte[] array = acquireArray(length);
+    releaseArray(previous);
+    return array;
+  }
+
+  private byte[] acquireArray(int length) {
+    int index = findPoolIndex(length);
+    if (index == POOLED_LENGTHS.length) {
+      byte[] spare = outputArrays.acquireArray(length);
+      return spare.length > 0 ? spare : new byte[length];
+    }
+    byte[] array = pools.get(index).pollLast();
+    if (array == null) {
+      return new byte[POOLED_LENGTHS[index]];
+    }
+    pooledBytes -= POOLED_LENGTHS[index];
+    return array;
+  }
+
+  private void releaseArray(byte[] array) {
+    int index = findPoolIndex(array.length);
+    if (index == POOLED_LENGTHS.length) {
+      outputArrays.releaseArray(array);
+    } else if (pooledBytes + array.length <= MAX_POOLED_BYTES) {
+      pooledBytes += array.length;
+      pools.get(index).addLast(array);
+    }
+  }
+
+  /** Returns the index of the first pooled length of at least {@code length}, or their count. */
+  private static int findPoolIndex(int length) {
+    int index = 0;
+    while (index < POOLED_LENGTHS.length && POOLED_LENGTHS[index] < length) {
+      index++;
+    }
+    return index;
   }
 }
