@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * Linux often wakes a worker on the core of its waker, where it takes a quarter of the loop's time
  * and evicts its cache. The loop itself is not pinned, since other processes may share the cores.
  * See journal/tail-latency.md.
+ *
+ * <p>A collection stops the loop, so the threads of its pause get the loop's core. Otherwise they
+ * queue on one core, or behind the workers. See journal/collection-pauses.md.
  */
 final class CoreSeparator {
   static final int NO_CORE = -1;
@@ -34,8 +37,13 @@ final class CoreSeparator {
   private static final List<String> THREAD_NAME_PREFIXES =
       Stream.concat(
               Storage.BACKGROUND_WORKER_NAMES.stream(),
-              Stream.of(Storage.LOG_WORKER_NAME, "prefault", "C1 Compiler", "C2 Compiler", "G1 "))
+              Stream.of(Storage.LOG_WORKER_NAME, "heap-sizer", "C1 Compiler", "C2 Compiler", "G1 "))
           .toList();
+
+  /** The thread that runs each pause, and the first of its parallel workers. */
+  private static final List<String> PAUSE_THREAD_NAMES = List.of("VM Thread", "GC Thread#0");
+
+  private static final String PAUSE_WORKER_PREFIX = "GC Thread#";
 
   // The fields of a thread's stat file, counted after its name, and the unit of its times.
   private static final int USER_TIME_INDEX = 11;
@@ -46,17 +54,20 @@ final class CoreSeparator {
   private record LoopSample(long timeNanos, long cpuNanos, int core) {}
 
   private final int loopThreadId;
+  private final int processorCount;
   private int reservedCore = NO_CORE;
 
-  CoreSeparator(int loopThreadId) {
+  CoreSeparator(int loopThreadId, int processorCount) {
+    this.processorCount = processorCount;
     this.loopThreadId = loopThreadId;
   }
 
   /** Follows the calling thread, on Linux. */
   static void start() {
-    if (Files.isDirectory(CURRENT_THREAD_LINK) && Runtime.getRuntime().availableProcessors() > 1) {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    if (Files.isDirectory(CURRENT_THREAD_LINK) && processorCount > 1) {
       try {
-        CoreSeparator separator = new CoreSeparator(getCurrentThreadId());
+        CoreSeparator separator = new CoreSeparator(getCurrentThreadId(), processorCount);
         Thread.ofPlatform().name("core-separator").daemon().start(separator::followLoop);
       } catch (IOException cause) {
         LOGGER.warn("Cannot identify the thread of the event loop", cause);
@@ -105,23 +116,37 @@ final class CoreSeparator {
   /** Gives the workers the cores of the loop, except for {@code core} if there is another. */
   void reserveCore(int core) throws Throwable {
     reservedCore = core;
-    BitSet cores = ThreadAffinity.getCores(loopThreadId);
-    if (core != NO_CORE && cores.cardinality() > 1) {
-      cores.clear(core);
+    BitSet allCores = ThreadAffinity.getCores(loopThreadId);
+    BitSet loopCores = (BitSet) allCores.clone();
+    BitSet otherCores = (BitSet) allCores.clone();
+    if (core != NO_CORE && allCores.cardinality() > 1) {
+      otherCores.clear(core);
+      // With more cores than it may use, the process shares them, and another may take this one.
+      if (allCores.cardinality() <= processorCount) {
+        loopCores.andNot(otherCores);
+      }
     }
     try (Stream<Path> threadDirectories = Files.list(THREADS_DIRECTORY)) {
-      for (Path directory : threadDirectories.filter(CoreSeparator::isWorker).toList()) {
-        ThreadAffinity.setCores(parseThreadId(directory), cores);
+      for (Path directory : threadDirectories.toList()) {
+        String name = readThreadName(directory);
+        int threadId = parseThreadId(directory);
+        if (PAUSE_THREAD_NAMES.contains(name) || name.startsWith(PAUSE_WORKER_PREFIX)) {
+          ThreadScheduling.requestShortSlice(threadId);
+          ThreadAffinity.setCores(
+              threadId, PAUSE_THREAD_NAMES.contains(name) ? loopCores : otherCores);
+        } else if (THREAD_NAME_PREFIXES.stream().anyMatch(name::startsWith)) {
+          ThreadAffinity.setCores(threadId, otherCores);
+        }
       }
     }
   }
 
-  private static boolean isWorker(Path threadDirectory) {
+  /** Returns an empty name if the thread has ended. */
+  private static String readThreadName(Path threadDirectory) {
     try {
-      String name = Files.readString(threadDirectory.resolve("comm"), ISO_8859_1);
-      return THREAD_NAME_PREFIXES.stream().anyMatch(name::startsWith);
+      return Files.readString(threadDirectory.resolve("comm"), ISO_8859_1).strip();
     } catch (IOException ended) {
-      return false;
+      return "";
     }
   }
 }

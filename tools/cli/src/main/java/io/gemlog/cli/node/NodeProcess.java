@@ -122,7 +122,7 @@ final class NodeProcess {
       serveControllerEndpoint(controller, runtime, credentials);
     }
     if (node instanceof PartitionedServer server) {
-      HeapPrefaulter.start();
+      HeapSizer.start();
       if (server.partitions().size() == 1) {
         runtime.execute(CoreSeparator::start);
       }

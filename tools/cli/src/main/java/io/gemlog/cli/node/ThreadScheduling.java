@@ -15,13 +15,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells Linux how urgent the calling thread is. No request needs a privilege. Other systems, and a
- * refusal, leave the thread unchanged. See journal/hot-path.md.
+ * Tells Linux how urgent a thread is. No request needs a privilege. Other systems, and a refusal,
+ * leave the thread unchanged. See journal/hot-path.md.
  */
 final class ThreadScheduling {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadScheduling.class);
   private static final Map<String, Long> SCHED_SETATTR_NUMBERS =
       Map.of("Linux/amd64", 314L, "Linux/aarch64", 274L);
+  private static final int CALLING_THREAD_ID = 0;
   private static final int SCHED_BATCH = 3;
   private static final long SHORT_SLICE_NANOS = 100_000;
 
@@ -41,12 +42,18 @@ final class ThreadScheduling {
    * milliseconds for it. Its share of the CPU stays the same.
    */
   static void requestShortSlice() {
-    updateAttributes(attributes -> attributes.set(JAVA_LONG, RUNTIME_OFFSET, SHORT_SLICE_NANOS));
+    requestShortSlice(CALLING_THREAD_ID);
+  }
+
+  static void requestShortSlice(int threadId) {
+    updateAttributes(
+        threadId, attributes -> attributes.set(JAVA_LONG, RUNTIME_OFFSET, SHORT_SLICE_NANOS));
   }
 
   /** The thread then preempts no other when it wakes, and gets a smaller share of a busy core. */
   static void requestBackgroundPriority() {
     updateAttributes(
+        CALLING_THREAD_ID,
         attributes -> {
           int nice = attributes.get(JAVA_INT, NICE_OFFSET) + BACKGROUND_NICE_INCREMENT;
           attributes.set(JAVA_INT, NICE_OFFSET, nice);
@@ -54,7 +61,7 @@ final class ThreadScheduling {
         });
   }
 
-  private static void updateAttributes(Consumer<MemorySegment> update) {
+  private static void updateAttributes(int threadId, Consumer<MemorySegment> update) {
     Long setNumber =
         SCHED_SETATTR_NUMBERS.get(
             System.getProperty("os.name") + "/" + System.getProperty("os.arch"));
@@ -64,9 +71,9 @@ final class ThreadScheduling {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       long getNumber = setNumber + 1;
-      if (callKernel(getNumber, attributes, ATTRIBUTES_BYTES) == 0) {
+      if (callKernel(getNumber, threadId, attributes, ATTRIBUTES_BYTES) == 0) {
         update.accept(attributes);
-        LOGGER.debug("sched_setattr returned {}", callKernel(setNumber, attributes, 0));
+        LOGGER.debug("sched_setattr returned {}", callKernel(setNumber, threadId, attributes, 0));
       }
     } catch (Throwable cause) {
       LOGGER.warn("Cannot change the scheduling of {}", Thread.currentThread().getName(), cause);
@@ -75,14 +82,14 @@ final class ThreadScheduling {
 
   /** Calls sched_getattr, which takes a size, or sched_setattr, which takes flags there. */
   @SuppressWarnings("restricted")
-  private static long callKernel(long number, MemorySegment attributes, long sizeOrFlags)
-      throws Throwable {
+  private static long callKernel(
+      long number, long threadId, MemorySegment attributes, long sizeOrFlags) throws Throwable {
     Linker linker = Linker.nativeLinker();
     MethodHandle syscall =
         linker.downcallHandle(
             linker.defaultLookup().findOrThrow("syscall"),
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
-    return (long) syscall.invokeExact(number, /* thread= */ 0L, attributes, sizeOrFlags, 0L);
+    return (long) syscall.invokeExact(number, threadId, attributes, sizeOrFlags, 0L);
   }
 }

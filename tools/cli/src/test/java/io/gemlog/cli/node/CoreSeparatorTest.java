@@ -21,7 +21,7 @@ final class CoreSeparatorTest {
     int loopCore = allCores.nextSetBit(0);
     BitSet otherCores = (BitSet) allCores.clone();
     otherCores.clear(loopCore);
-    CoreSeparator separator = new CoreSeparator(loopId);
+    CoreSeparator separator = new CoreSeparator(loopId, allCores.cardinality());
     try (ExecutorService worker = createThread(Storage.FLUSH_WORKER_NAME);
         ExecutorService gateway = createThread("gemlog-http")) {
       int workerId = worker.submit(CoreSeparator::getCurrentThreadId).get();
@@ -37,6 +37,31 @@ final class CoreSeparatorTest {
       }
 
       assertThat(ThreadAffinity.getCores(workerId)).isEqualTo(allCores);
+    }
+  }
+
+  @Test
+  void givesTheReservedCoreToTheFirstThreadsOfAPause() throws Throwable {
+    int loopId = CoreSeparator.getCurrentThreadId();
+    BitSet allCores = ThreadAffinity.getCores(loopId);
+    assumeTrue(allCores.cardinality() > 1);
+    int loopCore = allCores.nextSetBit(0);
+    CoreSeparator separator = new CoreSeparator(loopId, allCores.cardinality());
+    try (ExecutorService first = createThread("GC Thread#0");
+        ExecutorService second = createThread("GC Thread#1")) {
+      int firstId = first.submit(CoreSeparator::getCurrentThreadId).get();
+      int secondId = second.submit(CoreSeparator::getCurrentThreadId).get();
+
+      try {
+        separator.reserveCore(loopCore);
+        assertThat(ThreadAffinity.getCores(firstId).stream()).containsExactly(loopCore);
+        assertThat(ThreadAffinity.getCores(secondId).stream()).doesNotContain(loopCore);
+      } finally {
+        separator.reserveCore(CoreSeparator.NO_CORE);
+      }
+
+      assertThat(ThreadAffinity.getCores(firstId)).isEqualTo(allCores);
+      assertThat(ThreadAffinity.getCores(secondId)).isEqualTo(allCores);
     }
   }
 

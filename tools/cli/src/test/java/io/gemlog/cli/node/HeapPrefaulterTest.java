@@ -1,0 +1,55 @@
+package io.gemlog.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.MemoryUsage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class HeapPrefaulterTest {
+  private static final long MIB = 1 << 20;
+
+  private final List<Long> faultedMib = new ArrayList<>();
+  private final HeapPrefaulter prefaulter =
+      new HeapPrefaulter(4096 * MIB, offset -> faultedMib.add(offset / MIB));
+
+  @Test
+  void aBusyServerGetsEachPageOnceFromBothEndsOfTheHeap() {
+    prefaulter.prefaultAhead(createEdenUsage(64), 20 * MIB);
+    assertThat(faultedMib).containsExactlyInAnyOrderElementsOf(listPages(84, 128));
+
+    prefaulter.prefaultAhead(createEdenUsage(128), 20 * MIB);
+    prefaulter.prefaultAhead(createEdenUsage(192), 20 * MIB);
+    prefaulter.prefaultAhead(createEdenUsage(240), 20 * MIB);
+    prefaulter.prefaultAhead(createEdenUsage(8), 100 * MIB);
+    assertThat(faultedMib).containsExactlyInAnyOrderElementsOf(listPages(164, 256));
+  }
+
+  @Test
+  void theHeapIsNotTheClassSpaceBeforeIt() {
+    String mappings =
+        """
+        29001000-29d95000 rw-p 00001000 fe:00 328742    /jdk/lib/server/classes.jsa
+        2a000000-2a040000 rw-p 00000000 00:00 0
+        700000000-7ffc00000 rw-p 00000000 00:00 0
+        """;
+
+    assertThat(HeapPrefaulter.findHeapAddress(mappings, 4096 * MIB)).hasValue(0x700000000L);
+    assertThat(HeapPrefaulter.findHeapAddress(mappings, 65536 * MIB)).isEmpty();
+  }
+
+  private static MemoryUsage createEdenUsage(long usedMib) {
+    return new MemoryUsage(0, usedMib * MIB, 256 * MIB, -1);
+  }
+
+  /** The last 64 MiB are in use before the first call. */
+  private static List<Long> listPages(long oldMib, long youngMib) {
+    return LongStream.range(0, 4096)
+        .filter(mib -> mib % 2 == 0)
+        .filter(mib -> mib < oldMib || (mib >= 4096 - youngMib && mib < 4096 - 64))
+        .boxed()
+        .toList();
+  }
+}
