@@ -426,7 +426,7 @@ final class Leader {
         view.getShardCount() > 0 || planInFlight
             ? null
             : planner.prepareInitialPlacement(
-                view, state.getExpectedServerCount(), liveness::getAvailability);
+                view, state.getExpectedServerCount(), liveness::getInitialAvailability);
     if (placement != null) {
       startPlanning(placement);
     }

@@ -261,15 +261,23 @@ final class Liveness {
         && (runningMember || (server.mayStoreCopy() && !hasLowDisk(serverId)));
   }
 
+  /** The first placement includes slow servers, since a large cluster always has some. */
+  Availability getInitialAvailability(ServerInfo server) {
+    return getAvailability(server, findSlowCause(server.id()) == SlowServer.Cause.SILENCE);
+  }
+
   Availability getAvailability(ServerInfo server) {
+    return getAvailability(server, findSlowCause(server.id()) != null);
+  }
+
+  private Availability getAvailability(ServerInfo server, boolean slow) {
     ServerDetails details = state.getServerDetails(server.id());
     long nowNanos = loop.getNanoTime();
     if (details.getDrainState() != DrainState.ACTIVE || !server.hasDiskOf(server.toMember())) {
       return Availability.EVICTED;
     } else if (isRunning(server.toMember())
         && !details.isQuarantined()
-        && (findSlowCause(server.id()) == null
-            || nowNanos - getHealthyNanos(server.id()) < REPORT_TIMEOUT_NANOS)) {
+        && (!slow || nowNanos - getHealthyNanos(server.id()) < REPORT_TIMEOUT_NANOS)) {
       if (hasLowDisk(server.id())) {
         return Availability.LOW_DISK;
       }

@@ -14,7 +14,6 @@ import io.gemlog.verification.cluster.Topology;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of six servers becomes slow while the first placement waits for the last to start. */
 final class SlowFirstPlacementScenarioTest {
@@ -49,9 +48,6 @@ final class SlowFirstPlacementScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a slow server does not count towards the expected number of servers",
-      withExceptions = AssertionError.class)
   void shardsArePlacedAlthoughAServerIsSlow() {
     SimulatedMachine slow = cluster.getServer(SLOW_ID).getMachine();
     simulation
