@@ -101,6 +101,7 @@ public final class Controller implements Node {
         new ViewPublisher(
             context.loop(),
             this::getView,
+            serverIdsByConnection,
             settings.get(NodeSettings.ADDRESS),
             settings.get(NodeSettings.CONTROLLERS));
     log = new ConfigurationLog(this::handleStateChange);

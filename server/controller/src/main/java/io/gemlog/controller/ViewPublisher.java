@@ -3,6 +3,7 @@ package io.gemlog.controller;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
@@ -10,10 +11,12 @@ import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -37,11 +40,15 @@ final class ViewPublisher {
 
   private final EventLoop loop;
   private final Supplier<ClusterView> views;
+  private final Map<Connection, Integer> serverIdsByConnection;
   private final Address ownAddress;
   private final List<Address> configuredControllers;
 
   /** The index up to which each follower is known to be current, least recently served first. */
   private final SequencedMap<Connection, Long> followers = new LinkedHashMap<>();
+
+  /** The index up to which {@link #promoteAffectedFollowers} has seen the changes. */
+  private long promotedIndex;
 
   private boolean pushScheduled;
   private long nextPushNanos;
@@ -49,10 +56,12 @@ final class ViewPublisher {
   ViewPublisher(
       EventLoop loop,
       Supplier<ClusterView> views,
+      Map<Connection, Integer> serverIdsByConnection,
       Address ownAddress,
       List<Address> configuredControllers) {
     this.loop = loop;
     this.views = views;
+    this.serverIdsByConnection = serverIdsByConnection;
     this.ownAddress = ownAddress;
     this.configuredControllers = configuredControllers;
   }
@@ -122,9 +131,38 @@ final class ViewPublisher {
     }
   }
 
+  /**
+   * Puts the servers of the changed shards first if all followers need several pushes, since writes
+   * wait for those. They pass the others only if few enough to leave those a part of each push.
+   */
+  private void promoteAffectedFollowers(ClusterView view) {
+    if (promotedIndex == view.getIndex()) {
+      return;
+    }
+    List<ShardConfiguration> shards =
+        promotedIndex < view.getIndex() ? view.getDeltaAfter(promotedIndex).shards() : List.of();
+    promotedIndex = view.getIndex();
+    if ((long) shards.size() * followers.size() <= MAX_CHANGES_PER_PUSH) {
+      return;
+    }
+    Set<Integer> serverIds = new HashSet<>();
+    for (ShardConfiguration shard : shards) {
+      shard.getCopySet().forEach(copy -> serverIds.add(copy.serverId()));
+    }
+    if ((long) shards.size() * serverIds.size() <= MAX_CHANGES_PER_PUSH / 2) {
+      serverIdsByConnection.forEach(
+          (connection, serverId) -> {
+            if (serverIds.contains(serverId) && followers.containsKey(connection)) {
+              followers.putFirst(connection, followers.get(connection));
+            }
+          });
+    }
+  }
+
   private void pushChanges() {
     pushScheduled = false;
     ClusterView view = views.get();
+    promoteAffectedFollowers(view);
     Map<Long, ViewUpdate> updates = new HashMap<>();
     List<Connection> served = new ArrayList<>();
     int changeCount = 0;

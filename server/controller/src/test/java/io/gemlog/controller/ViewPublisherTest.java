@@ -17,7 +17,9 @@ import io.gemlog.runtime.Connection;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.simulation.Simulation;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,8 +30,9 @@ class ViewPublisherTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess process = simulation.addMachine("controller").startProcess();
   private final ClusterView view = new ClusterView();
+  private final Map<Connection, Integer> serverIds = new LinkedHashMap<>();
   private final ViewPublisher publisher =
-      new ViewPublisher(process, () -> view, new Address("controller", 1), List.of());
+      new ViewPublisher(process, () -> view, serverIds, new Address("controller", 1), List.of());
 
   @Test
   void spreadsLargeDeltasOverTimeAndServesEveryFollowerInTurn() {
@@ -53,15 +56,41 @@ class ViewPublisherTest {
     assertThat(followers).allMatch(follower -> follower.viewIndex == view.getIndex());
   }
 
+  @Test
+  void servesTheServersOfTheChangedShardsFirst() {
+    changeAllShards();
+    List<Follower> followers = Stream.generate(Follower::new).limit(400).toList();
+    for (Follower follower : followers) {
+      follower.viewIndex = view.getIndex();
+      serverIds.put(follower, serverIds.size() + 1);
+      process.runNow(() -> publisher.handleFetch(new FetchView(view.getIndex(), true), follower));
+    }
+    process.runNow(publisher::requestPush);
+    simulation.runFor(Duration.ofMillis(1));
+
+    changeShards(/* shardCount= */ 120, /* serverId= */ 400);
+    process.runNow(publisher::requestPush);
+    simulation.runFor(Duration.ofMillis(1));
+
+    assertThat(followers.getLast().viewIndex).isEqualTo(view.getIndex());
+    assertThat(followers).anyMatch(follower -> follower.viewIndex < view.getIndex());
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(followers).allMatch(follower -> follower.viewIndex == view.getIndex());
+  }
+
   private void changeAllShards() {
+    changeShards(SHARD_COUNT, /* serverId= */ 1);
+  }
+
+  private void changeShards(int shardCount, int serverId) {
     long index = view.getIndex() + 1;
-    List<Member> members = List.of(new Member(1, 1));
+    List<Member> members = List.of(new Member(serverId, 1));
     List<ShardConfiguration> shards =
-        IntStream.range(0, SHARD_COUNT)
+        IntStream.range(0, shardCount)
             .mapToObj(
                 shard ->
                     new ShardConfiguration(
-                        shard, index, 1, members, List.of(1), RecoveryHistory.EMPTY))
+                        shard, index, 1, members, List.of(serverId), RecoveryHistory.EMPTY))
             .toList();
     view.applyDelta(
         new ClusterDelta(
