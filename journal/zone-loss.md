@@ -35,3 +35,7 @@ The servers are now the limit. Their machines had under 5% of their time idle in
 
 - **A narrower search for spare servers.** A server had logged the status of 57 peers in the median, where placement gives it 10, and each failed peer adds two to the search. Adding one instead changed nothing in the simulator: both had 22 peers, because a witness is a peer of the primary but not of the backup. It was not kept.
 - **Dropping repeated proposals by their contents** was not built. A proposal that waits for its turn finds its shard decided, which costs as little.
+
+## The question for a small cluster
+
+The simulator shows no save above 3.5 s after a zone's return, with 27 or 63 servers on noisy hosts. It has no kernel, so it cannot show a full accept queue or TCP's backoff. **Which saves wait for 30 s on real machines, and for what?** 72 servers at the fleet's density should show it, if it does not depend on the size.

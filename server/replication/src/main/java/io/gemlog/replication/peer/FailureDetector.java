@@ -79,22 +79,27 @@ public final class FailureDetector {
       LOGGER.warn("The event loop paused for {} ms", TimeUnit.NANOSECONDS.toMillis(pauseNanos));
     }
     boolean heartbeatDue = schedule.isHeartbeatDue();
+    long commonDelayNanos = findCommonDelayNanos();
     for (Peer peer : peers.getWatchedPeers()) {
       PeerHealth health = peer.getHealth();
+      health.setCommonDelayNanos(commonDelayNanos);
       peer.discountPause(pauseNanos, nowNanos);
       if (schedule.isQuiet() && !health.tryDiscountSilence(nowNanos)) {
         schedule.requireFullRate();
       }
-      // Probing on every tick keeps a few lost datagrams from looking like a failure.
-      boolean overdue = health.getSilenceNanos(nowNanos) > maxGapNanos;
+      // Probing on every tick keeps a few lost datagrams from looking like a failure. A longer
+      // timeout gets no more probes, so that they do not add to the load that has extended it.
+      double timeoutFactor = health.getTimeoutFactor();
+      boolean overdue = health.getSilenceNanos(nowNanos) > timeoutFactor * maxGapNanos;
       if (overdue) {
         node.network().refreshAddress(peer.getAddress());
       }
       boolean probing = overdue && peer.getStatus() != PeerStatus.FAILED;
+      boolean urgent =
+          probing || (pauseNanos > 0 && !schedule.isQuiet()) || diskMonitor.isStalled();
       if (heartbeatDue
-          || probing
-          || (pauseNanos > 0 && !schedule.isQuiet())
-          || diskMonitor.isStalled()) {
+          || (urgent && health.getNanosSinceSend(nowNanos) >= (timeoutFactor - 1) * maxGapNanos)) {
+        health.recordSend(nowNanos);
         boolean needsReply =
             overdue || schedule.isQuiet() || health.getPace().quiet() || peers.isSpare(peer);
         sendHeartbeat(peer, health.getReceivedCounter(), needsReply);
@@ -114,6 +119,18 @@ public final class FailureDetector {
       peers.requestClockReadings();
     }
     checkForFaults();
+  }
+
+  /** Returns the second longest of the peers' recent delays, since one may be a faulty peer's. */
+  private long findCommonDelayNanos() {
+    long longestNanos = 0;
+    long secondNanos = 0;
+    for (Peer peer : peers.getRepresentatives()) {
+      long delayNanos = peer.getHealth().getRecentDelayNanos();
+      secondNanos = Math.max(secondNanos, Math.min(delayNanos, longestNanos));
+      longestNanos = Math.max(longestNanos, delayNanos);
+    }
+    return secondNanos;
   }
 
   /** The verdict on a peer needs the measurements of others, until that peer has failed. */

@@ -37,6 +37,12 @@ final class LatencyMonitor {
 
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Two probes of a peer are at least this multiple of the peers' median delay apart. */
+  private static final int PROBE_INTERVAL_FACTOR = 16;
+
+  /** Each probe renews a report, and its reply another. */
+  private static final long MAX_PROBE_INTERVAL_NANOS = REPORT_LIFETIME_NANOS * 3 / 4;
+
   private final EventLoop loop;
   private final ReplicationSettings settings;
   private final Storage storage;
@@ -141,7 +147,7 @@ final class LatencyMonitor {
 
   /**
    * Probes each peer by the {@link ProbeSchedule}, and on every tick while it has recently been
-   * overdue.
+   * overdue. The later most peers are, the less often, so that probes do not add to an overload.
    */
   void onTick(long nowNanos, boolean heartbeatDue) {
     long pauseNanos = getPauseNanos(nowNanos);
@@ -150,6 +156,12 @@ final class LatencyMonitor {
     lastTickNanos = nowNanos;
 
     long[] sortedMeans = getSortedMeans();
+    long minIntervalNanos =
+        sortedMeans.length == 0
+            ? 0
+            : Math.min(
+                PROBE_INTERVAL_FACTOR * sortedMeans[(sortedMeans.length - 1) / 2],
+                MAX_PROBE_INTERVAL_NANOS);
     Peer paddedPeer = heartbeatDue ? selectPaddedPeer(nowNanos) : null;
     List<Integer> newLateIds = new ArrayList<>();
     for (Peer peer : peers.getWatchedPeers()) {
@@ -171,11 +183,13 @@ final class LatencyMonitor {
         peer.probing.lastReceived = null;
       }
       // Without a link, the probe waits for one, which counts as delay.
+      boolean padded = peer.equals(paddedPeer);
       if (!latency.isAwaitingReply()
+          && (padded || nowNanos - peer.probing.sentNanos >= minIntervalNanos)
           && (peers.getProbeSchedule().isProbeDue(peer)
               || latency.getLateness() != Lateness.NONE)) {
         latency.startProbe(nowNanos);
-        boolean padded = peer.equals(paddedPeer);
+        peer.probing.sentNanos = nowNanos;
         peer.probing.paddedId = padded ? latency.getUnansweredProbeId() : 0;
         sendProbe(
             peer,
@@ -267,6 +281,7 @@ final class LatencyMonitor {
     @Nullable LatencyProbe lastReceived;
     private long answeredId;
     private long paddedId;
+    private long sentNanos;
     private long receivedNanos;
   }
 }

@@ -53,6 +53,7 @@ public final class Peer {
   private final Member member;
   private final Address address;
   private final String zone;
+  private final String host;
   private final PeerHealth health;
   private final PeerLatency latency;
   private final ReadmissionBackoff backoff;
@@ -110,6 +111,7 @@ public final class Peer {
     this.member = info.toMember();
     this.address = info.location().address();
     this.zone = info.location().zone();
+    this.host = info.location().host();
     this.health = new PeerHealth(settings, connectivity);
     this.latency = new PeerLatency(settings);
     this.silence = new PeerSilence(settings, peers.getNanoTime());
@@ -322,6 +324,10 @@ public final class Peer {
     return zone;
   }
 
+  String getHost() {
+    return host;
+  }
+
   PeerLatency getLatency() {
     return latency;
   }
@@ -375,6 +381,7 @@ public final class Peer {
       // TCP's retransmission backoff would delay the recovery of a link that stays stalled.
       disconnect();
     }
+    health.setInSilentZone(peers.zoneOutage.includesZone(zone));
     PeerStatus healthStatus = health.getStatus(nowNanos);
     if (heartbeatsFailed && healthStatus == PeerStatus.HEALTHY) {
       // The attempt in progress began during the outage, and may only time out.

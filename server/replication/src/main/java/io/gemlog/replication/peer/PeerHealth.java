@@ -30,6 +30,13 @@ final class PeerHealth {
   private long firstReplyNanos = Long.MAX_VALUE;
 
   private long recentDelayNanos;
+
+  /** The recent delay that several peers share, which any other is likely to have too. */
+  private long commonDelayNanos;
+
+  private boolean responded;
+  private boolean inSilentZone;
+  private long lastSendNanos;
   private long stallNanos;
   private long syncNanos;
   private boolean quarantined;
@@ -51,12 +58,45 @@ final class PeerHealth {
 
   /** Starts the silence at {@code nowNanos}, for a peer that was not being watched. */
   void startWatching(long nowNanos) {
+    responded = false;
     roundTripNanos = nowNanos;
   }
 
-  /** Discounts time during which this server was itself paused. */
+  /**
+   * Discounts time during which this server was itself paused. That counts as a delay, since the
+   * peer runs under a similar load, and its own pause may have been hidden by this one.
+   */
   void discountPause(long pauseNanos, long nowNanos) {
     roundTripNanos = Math.min(nowNanos, roundTripNanos + pauseNanos);
+    if (pauseNanos < getTimeoutNanos()) {
+      recentDelayNanos = Math.max(recentDelayNanos, pauseNanos);
+    }
+  }
+
+  /** Returns whether the peer has echoed a heartbeat since {@link #startWatching}. */
+  boolean hasResponded() {
+    return responded;
+  }
+
+  long getRecentDelayNanos() {
+    return recentDelayNanos;
+  }
+
+  void setCommonDelayNanos(long delayNanos) {
+    commonDelayNanos = delayNanos;
+  }
+
+  /** Sets whether the peer is part of a {@link ZoneOutage}, which no delay explains. */
+  void setInSilentZone(boolean inSilentZone) {
+    this.inSilentZone = inSilentZone;
+  }
+
+  void recordSend(long nowNanos) {
+    lastSendNanos = nowNanos;
+  }
+
+  long getNanosSinceSend(long nowNanos) {
+    return nowNanos - lastSendNanos;
   }
 
   void expectEcho(long counter) {
@@ -100,6 +140,7 @@ final class PeerHealth {
         recentDelayNanos = Math.max(silenceNanos - intervalNanos, recentDelayNanos - decayNanos);
       }
       echoedCounter = heartbeat.echoedCounter();
+      responded = true;
       roundTripNanos = nowNanos;
       firstReplyNanos = Long.MAX_VALUE;
     }
@@ -182,7 +223,14 @@ final class PeerHealth {
   private long getTimeoutNanos() {
     return Math.max(
         settings.failureTimeoutNanos(),
-        settings.getHeartbeatIntervalNanos() + DELAY_FACTOR * recentDelayNanos);
+        settings.getHeartbeatIntervalNanos()
+            + DELAY_FACTOR * Math.max(recentDelayNanos, commonDelayNanos));
+  }
+
+  /** Returns the factor by which delays have extended the timeout. */
+  double getTimeoutFactor() {
+    return (double) Math.min(getTimeoutNanos(), settings.soleFailureTimeoutNanos())
+        / settings.failureTimeoutNanos();
   }
 
   PeerStatus getStatus(long nowNanos) {
@@ -192,10 +240,11 @@ final class PeerHealth {
         || (quarantined && stallNanos >= settings.soleStallTimeoutNanos())) {
       return PeerStatus.FAILED;
     }
-    if (leaving || quarantined || silenceNanos >= getTimeoutNanos()) {
+    long timeoutNanos = inSilentZone ? settings.failureTimeoutNanos() : getTimeoutNanos();
+    if (leaving || quarantined || silenceNanos >= timeoutNanos) {
       return PeerStatus.SUSPECTED;
     }
-    return silenceNanos >= settings.failureTimeoutNanos() / 2
+    return silenceNanos >= getTimeoutFactor() * settings.failureTimeoutNanos() / 2
         ? PeerStatus.LATE
         : PeerStatus.HEALTHY;
   }

@@ -69,6 +69,7 @@ public final class Peers {
 
   final LatencyMonitor latencyMonitor;
   final Connectivity connectivity;
+  final ZoneOutage zoneOutage;
 
   private final ProbeSchedule probeSchedule;
   private final SilenceMonitor silenceMonitor;
@@ -115,9 +116,9 @@ public final class Peers {
         new ProbeSchedule(node.loop(), settings, views.getView(), this, self.serverId());
     this.silenceMonitor = new SilenceMonitor(node.loop(), settings, self, controllers, this);
     this.connectivity = new Connectivity(settings);
-    this.latencyMonitor =
-        new LatencyMonitor(
-            node.loop(), settings, storage, this, node.settings().get(ReplicationSettings.ZONE));
+    String zone = node.settings().get(ReplicationSettings.ZONE);
+    this.zoneOutage = new ZoneOutage(this, zone, settings.failureTimeoutNanos());
+    this.latencyMonitor = new LatencyMonitor(node.loop(), settings, storage, this, zone);
     controllers.setVerdictHandler(this::applyVerdicts);
     this.heldMemory = new MemoryAccount("messages ahead of the view", settings.maxPendingBytes());
   }
@@ -200,13 +201,17 @@ public final class Peers {
     return count;
   }
 
-  /** A slow peer is known to be at fault itself, and a spare one may have stopped for good. */
+  /**
+   * A slow peer and a silent zone are known to be at fault themselves, and a spare peer may have
+   * stopped for good.
+   */
   private boolean isMajorityLate() {
     int peerCount = 0;
     int lateCount = 0;
     for (Peer peer : getRepresentatives()) {
       PeerStatus status = peer.getStatus();
-      if (!isSpare(peer) || status != PeerStatus.FAILED) {
+      if ((!isSpare(peer) || status != PeerStatus.FAILED)
+          && !zoneOutage.includesZone(peer.getZone())) {
         peerCount++;
         lateCount += status != PeerStatus.HEALTHY && status != PeerStatus.SLOW ? 1 : 0;
       }
@@ -302,6 +307,7 @@ public final class Peers {
         int id = servers.get(index).id();
         if (!Partitions.isSameServer(id, self.serverId())
             && servers.get(index).mayStoreCopy()
+            && !zoneOutage.includesZone(servers.get(index).location().zone())
             && !representatives.containsKey(Partitions.getServerId(id))) {
           watchServer(id, previous);
         }
@@ -347,12 +353,16 @@ public final class Peers {
 
   /**
    * Each failed peer adds two, so that the search for a running server widens quickly. Any other
-   * that cannot be a witness adds one.
+   * that cannot be a witness adds one, as does one in a silent zone, which the search skips.
    */
   private boolean lacksSparePeers() {
     int requiredCount = MIN_WATCHED_PEERS;
     for (Peer peer : getRepresentatives()) {
-      requiredCount += peer.getStatus() == PeerStatus.FAILED ? 2 : canWitness(peer) ? 0 : 1;
+      if (peer.getStatus() == PeerStatus.FAILED) {
+        requiredCount += zoneOutage.includesZone(peer.getZone()) ? 1 : 2;
+      } else if (!canWitness(peer)) {
+        requiredCount++;
+      }
     }
     return representatives.size() < Math.min(requiredCount, MAX_SEARCHED_PEERS);
   }
@@ -456,6 +466,7 @@ public final class Peers {
 
   /** Updates links and statuses. A blocked link gets until now to be helped by the controllers. */
   void onTick(long nowNanos) {
+    zoneOutage.updateSilentZone(nowNanos);
     boolean changed = false;
     for (Peer peer : watchedPeers) {
       changed |= peer.updateStatus(nowNanos, settings);

@@ -10,7 +10,6 @@ import io.gemlog.runtime.Settings;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerHealthTest {
   private final ReplicationSettings settings = ReplicationSettings.from(Settings.DEFAULTS);
@@ -38,9 +37,6 @@ class PeerHealthTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server discounts its own pause, and so misses the overload of its peers",
-      withExceptions = AssertionError.class)
   void pauseThatBothServersShareExtendsTheTimeout() {
     pauseBothServers(300);
 

@@ -12,7 +12,6 @@ import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.TimedLoadScenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every host withholds the CPU for up to 300 ms at a time, as a saturated machine does. */
 final class HeartbeatRateScenarioTest extends TimedLoadScenario {
@@ -24,9 +23,6 @@ final class HeartbeatRateScenarioTest extends TimedLoadScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a late peer gets a heartbeat at every tick, and replies to each",
-      withExceptions = AssertionError.class)
   void saturationAddsFewHeartbeats() {
     long baselineCount = countHeartbeats();
     for (ClusterNode server : cluster.getServers()) {

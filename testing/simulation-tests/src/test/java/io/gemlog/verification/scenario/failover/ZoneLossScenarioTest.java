@@ -6,10 +6,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Leadership;
+import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
+import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ClusterScenario;
 import java.time.Duration;
@@ -93,6 +96,47 @@ final class ZoneLossScenarioTest extends ClusterScenario {
     awaitResult(appendToAllServers());
 
     assertThat(ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(ofSeconds(2));
+  }
+
+  @Test
+  void delaysOfSingleHostsDoNotExtendTheTimeoutOfAZone() {
+    disableSuspensions();
+    for (ClusterNode server : cluster.getServers()) {
+      server.getMachine().stallCpu(ofMillis(380));
+    }
+    awaitResult(appendToAllServers());
+    runFor(ofMillis(300));
+    pauseNodes(lostZone);
+    long startNanos = simulation.getNowNanos();
+
+    awaitResult(appendToAllServers());
+
+    assertThat(ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(ofMillis(700));
+  }
+
+  @Test
+  void searchForWitnessesSkipsTheSilentZone() {
+    pauseNodes(lostZone);
+    awaitResult(appendToAllServers());
+    runFor(ofSeconds(3));
+    Set<List<SimulatedMachine>> paths = new HashSet<>();
+    List<SimulatedMachine> lostMachines = lostZone.stream().map(ClusterNode::getMachine).toList();
+    network.addObserver(
+        (source, target, message) -> {
+          if (message instanceof Heartbeat && lostMachines.contains(target)) {
+            paths.add(List.of(source, target));
+          }
+        });
+
+    runFor(ofSeconds(1));
+
+    assertThat(paths).isNotEmpty();
+    for (ShardConfiguration shard : cluster.getMonitor().getShards()) {
+      List<SimulatedMachine> machines =
+          shard.getServerIds().stream().map(id -> cluster.getServer(id).getMachine()).toList();
+      paths.removeIf(machines::containsAll);
+    }
+    assertThat(paths).isEmpty();
   }
 
   private static void pauseNodes(List<ClusterNode> nodes) {
