@@ -205,6 +205,9 @@ public final class LaunchOptions {
       int coreCount = Math.min(MAX_SHARED_CORE_COUNT, Runtime.getRuntime().availableProcessors());
       options.add("-XX:ActiveProcessorCount=" + coreCount);
     }
+    if (role == Role.SERVER && countCores(id) == 1) {
+      options.addAll(readJvmOptions("single-core-server"));
+    }
     if (isCrowdedServer(id)) {
       options.removeIf(SELECTS_COLLECTOR);
       options.addAll(readJvmOptions("crowded-server"));
@@ -219,6 +222,11 @@ public final class LaunchOptions {
     }
     options.addAll(overrides);
     return options;
+  }
+
+  private int countCores(NodeId id) {
+    List<Integer> pinnedCores = cores.get(id);
+    return pinnedCores == null ? Runtime.getRuntime().availableProcessors() : pinnedCores.size();
   }
 
   private boolean isCrowdedServer(NodeId id) {

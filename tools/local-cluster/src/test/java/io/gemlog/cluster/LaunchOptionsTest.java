@@ -21,6 +21,18 @@ class LaunchOptionsTest {
         .doesNotContain("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
   }
 
+  @Test
+  void onlyAServerOfOneCoreCompilesAtNormalPriority() {
+    assertThat(createServerCommand(List.of(0)))
+        .containsSubsequence("-XX:CompilerThreadPriority=10", "-XX:CompilerThreadPriority=0");
+    assertThat(createServerCommand(List.of(0, 1))).doesNotContain("-XX:FreqInlineSize=50");
+  }
+
+  private static List<String> createServerCommand(List<Integer> cores) {
+    NodeId id = NodeId.ofServer(1);
+    return new LaunchOptions().pinNode(id, cores).createCommand(id, "-Dmarker", Map.of()).command();
+  }
+
   private static List<String> createControllerCommand(int serverCount) {
     LaunchOptions options = new LaunchOptions();
     options.setServerCount(serverCount);
