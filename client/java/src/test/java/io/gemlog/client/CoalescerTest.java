@@ -61,7 +61,7 @@ class CoalescerTest {
     }
 
     @Override
-    public void executeFairly(Runnable task) {
+    public void executeFairly(Priority priority, Runnable task) {
       execute(task);
     }
 

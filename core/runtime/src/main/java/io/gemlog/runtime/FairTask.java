@@ -1,5 +1,7 @@
 package io.gemlog.runtime;
 
+import io.gemlog.runtime.FairExecutor.Priority;
+
 /**
  * Work of any length, in short steps, that shares its loop as {@link FairExecutor#executeFairly}
  * describes.
@@ -12,9 +14,8 @@ public abstract class FairTask implements Runnable {
     this.loop = loop;
   }
 
-  /** Returns whether the steps run as {@link FairExecutor#executeWithPriority} describes. */
-  protected boolean hasPriority() {
-    return false;
+  protected Priority getPriority() {
+    return Priority.DELIVERY;
   }
 
   /**
@@ -27,11 +28,7 @@ public abstract class FairTask implements Runnable {
   public final void requestSteps() {
     if (!requested) {
       requested = true;
-      if (hasPriority()) {
-        loop.executeWithPriority(this);
-      } else {
-        loop.executeFairly(this);
-      }
+      loop.executeFairly(getPriority(), this);
     }
   }
 

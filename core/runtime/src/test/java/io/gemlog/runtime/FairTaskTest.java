@@ -102,7 +102,7 @@ class FairTaskTest {
     }
 
     @Override
-    public void executeFairly(Runnable task) {
+    public void executeFairly(Priority priority, Runnable task) {
       tasks.add(task);
     }
 

@@ -2,6 +2,7 @@ package io.gemlog.server;
 
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.FairExecutor.Priority;
 import io.gemlog.runtime.FairTask;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -42,6 +43,11 @@ final class ConfirmedQueries extends FairTask {
   void discardQueries() {
     queries.clear();
     prefetchedCount = 0;
+  }
+
+  @Override
+  protected Priority getPriority() {
+    return Priority.READ;
   }
 
   @Override

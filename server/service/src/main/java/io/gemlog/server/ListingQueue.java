@@ -2,6 +2,7 @@ package io.gemlog.server;
 
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.FairExecutor.Priority;
 import io.gemlog.runtime.FairTask;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -62,6 +63,11 @@ final class ListingQueue extends FairTask {
 
   private boolean isScanDue() {
     return !scanning && !waitingScans.isEmpty();
+  }
+
+  @Override
+  protected Priority getPriority() {
+    return Priority.READ;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.gemlog.server;
 import static io.gemlog.protocol.Checks.checkState;
 
 import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.FairExecutor.Priority;
 import io.gemlog.runtime.FairTask;
 import io.gemlog.runtime.Settings;
 import java.util.LinkedHashSet;
@@ -45,8 +46,8 @@ final class RunningReads extends FairTask {
 
   /** Behind a long round of deliveries, the workers would be idle most of the time. */
   @Override
-  protected boolean hasPriority() {
-    return true;
+  protected Priority getPriority() {
+    return Priority.WRITE;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.replication.Primary;
+import io.gemlog.runtime.FairExecutor.Priority;
 import io.gemlog.runtime.FairTask;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayDeque;
@@ -122,8 +123,8 @@ final class WriteQueues extends FairTask {
   }
 
   @Override
-  protected boolean hasPriority() {
-    return true;
+  protected Priority getPriority() {
+    return Priority.WRITE;
   }
 
   @Override

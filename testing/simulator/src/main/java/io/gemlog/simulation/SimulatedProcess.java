@@ -118,7 +118,7 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   @Override
-  public void executeFairly(Runnable task) {
+  public void executeFairly(Priority priority, Runnable task) {
     schedule(0, task);
   }
 

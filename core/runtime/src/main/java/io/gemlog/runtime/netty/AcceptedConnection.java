@@ -167,6 +167,8 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     if (isClient) {
       connection.setMaxListElements(Limits.MAX_SHARD_COUNT);
       connection.markAsClient();
+    } else {
+      connection.markAsNode();
     }
     ConnectionHandler node = acceptor.apply(connection);
     connection.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);

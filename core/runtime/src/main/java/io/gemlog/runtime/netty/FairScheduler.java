@@ -1,5 +1,6 @@
 package io.gemlog.runtime.netty;
 
+import io.gemlog.runtime.FairExecutor.Priority;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -7,30 +8,41 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the time that one loop spends on clients among their tasks, round robin, and bounds it in
- * each iteration. Owned by the loop. See journal/flow-control.md.
+ * Divides the time that one loop spends on clients among their tasks, by priority and then round
+ * robin. Deliveries and reads get the time that writes leave of an iteration, so a loop that lacks
+ * capacity delays them, and not the writes. Owned by the loop. See journal/saves-first.md.
  */
 final class FairScheduler {
   /**
    * How long the messages of all clients may be handled straight from their sockets, in one
    * iteration.
    */
-  static final long INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  static final long INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   static final long QUANTUM_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-  static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-  static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  private final LongSupplier clock;
-
-  /** Input and waiting writes. Behind the other tasks, they would wait for a whole round. */
-  private final Queue<Runnable> priorityTasks = new ArrayDeque<>();
-
-  private final Queue<Runnable> newTasks = new ArrayDeque<>();
+  static final long MAX_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /**
-   * The tasks that have used a whole quantum. Behind thousands of short ones, they would starve.
+   * The limit of an iteration's length, of which a write waits for about one and a half. It rises
+   * while tasks are left over, since each iteration makes system calls for each client.
+   */
+  static final long MIN_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  static final long MAX_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  static final long LIMIT_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  /** What deliveries and reads get together, however long the rest of the iteration is. */
+  static final long MIN_BUDGET_NANOS = 4 * QUANTUM_NANOS;
+
+  private final LongSupplier clock;
+  private final Runnable taskListener;
+  private final Queue<Runnable> writeTasks = new ArrayDeque<>();
+  private final Queue<Runnable> deliveryTasks = new ArrayDeque<>();
+  private final Queue<Runnable> readTasks = new ArrayDeque<>();
+
+  /**
+   * The deliveries and reads that have used a whole quantum. Behind thousands of short tasks they
+   * would starve, and among them they would make the iterations of a quiet loop long.
    */
   private final Queue<Runnable> backlog = new ArrayDeque<>();
 
@@ -39,22 +51,35 @@ final class FairScheduler {
 
   private long quantumEndNanos;
   private long sliceEndNanos;
+  private long listenerNanos;
+  private long limitNanos = MIN_LIMIT_NANOS;
 
-  /** {@code clock} is ahead by the expected time of the flushes that have been requested. */
-  FairScheduler(LongSupplier clock) {
+  /**
+   * @param clock is ahead by the expected time of the flushes that have been requested
+   * @param taskListener runs between two tasks, at least a quantum apart
+   */
+  FairScheduler(LongSupplier clock, Runnable taskListener) {
     this.clock = clock;
+    this.taskListener = taskListener;
+    sliceEndNanos = clock.getAsLong();
+    listenerNanos = sliceEndNanos;
   }
 
-  void addTask(Runnable task) {
-    (task.equals(runningTask) ? backlog : newTasks).add(task);
-  }
-
-  void addPriorityTask(Runnable task) {
-    priorityTasks.add(task);
+  void addTask(Priority priority, Runnable task) {
+    if (priority == Priority.WRITE) {
+      writeTasks.add(task);
+    } else if (task.equals(runningTask)) {
+      backlog.add(task);
+    } else {
+      (priority == Priority.DELIVERY ? deliveryTasks : readTasks).add(task);
+    }
   }
 
   boolean hasTasks() {
-    return !priorityTasks.isEmpty() || !newTasks.isEmpty() || !backlog.isEmpty();
+    return !(writeTasks.isEmpty()
+        && deliveryTasks.isEmpty()
+        && readTasks.isEmpty()
+        && backlog.isEmpty());
   }
 
   /**
@@ -72,30 +97,49 @@ final class FairScheduler {
   }
 
   /**
-   * Gives each task with priority, and then each new task, a quantum. The backlog then runs for as
-   * long as the rest of the iteration took, so a long task delays a quiet loop little, and gets its
-   * share of a busy one.
+   * Runs the tasks of one iteration. Of the time that writes leave, each later queue leaves a
+   * quarter to those after it. The backlog runs for at most as long as the rest of the iteration
+   * took, so a long task delays a quiet loop little, and gets its share of a busy one.
    */
   void runSlice() {
     inputStarted = false;
-    if (hasTasks()) {
-      boolean hadBacklog = !backlog.isEmpty();
-      long nowNanos = runTasks(priorityTasks, clock.getAsLong(), MAX_SLICE_NANOS);
-      nowNanos = runTasks(newTasks, nowNanos, MAX_SLICE_NANOS);
-      long shareNanos =
-          Math.min(Math.max(QUANTUM_NANOS, nowNanos - sliceEndNanos), MAX_BACKLOG_NANOS);
-      sliceEndNanos = runTasks(backlog, nowNanos, hadBacklog ? shareNanos : 0);
+    if (!hasTasks()) {
+      return;
     }
+    boolean hadBacklog = !backlog.isEmpty();
+    long nowNanos = runTasks(writeTasks, clock.getAsLong(), MAX_WRITE_NANOS);
+    long budgetNanos = Math.max(MIN_BUDGET_NANOS, limitNanos - (nowNanos - sliceEndNanos));
+    long endNanos = nowNanos + budgetNanos;
+    long reservedNanos = hadBacklog || !readTasks.isEmpty() ? budgetNanos / 4 : 0;
+    nowNanos = runTasks(deliveryTasks, nowNanos, budgetNanos - reservedNanos);
+    reservedNanos = hadBacklog ? (endNanos - nowNanos) / 4 : 0;
+    nowNanos = runTasks(readTasks, nowNanos, endNanos - nowNanos - reservedNanos);
+    if (hadBacklog) {
+      nowNanos =
+          runTasks(backlog, nowNanos, Math.min(endNanos - nowNanos, nowNanos - sliceEndNanos));
+    }
+    sliceEndNanos = nowNanos;
+    long stepNanos = nowNanos - endNanos >= 0 ? LIMIT_STEP_NANOS : -LIMIT_STEP_NANOS;
+    limitNanos = Math.min(MAX_LIMIT_NANOS, Math.max(MIN_LIMIT_NANOS, limitNanos + stepNanos));
   }
 
-  /** Returns the time after the last task. */
+  /** Runs at least one task, if there is any. Returns the time after the last. */
   private long runTasks(Queue<Runnable> tasks, long startNanos, long maxNanos) {
     long nowNanos = startNanos;
-    while (!tasks.isEmpty() && nowNanos - startNanos < maxNanos) {
+    while (!tasks.isEmpty()) {
+      if (nowNanos - listenerNanos >= QUANTUM_NANOS) {
+        runningTask = null;
+        taskListener.run();
+        nowNanos = clock.getAsLong();
+        listenerNanos = nowNanos;
+      }
       quantumEndNanos = nowNanos + QUANTUM_NANOS;
       runningTask = tasks.remove();
       runningTask.run();
       nowNanos = clock.getAsLong();
+      if (nowNanos - startNanos >= maxNanos) {
+        break;
+      }
     }
     runningTask = null;
     return nowNanos;

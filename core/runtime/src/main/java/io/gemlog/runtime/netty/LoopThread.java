@@ -23,22 +23,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The thread of a {@link NettyRuntime}. One iteration reads the ready sockets, runs the due timers
  * and the submitted tasks, and flushes the connections to other nodes. It then runs a slice of the
- * work for clients, and flushes their connections. What other threads submitted meanwhile gets one
- * more round of tasks and flushes.
+ * work for clients, and flushes their connections. Between the steps of those two it serves the
+ * other nodes again, so a write usually commits within the iteration that has read it.
  */
 final class LoopThread implements FairExecutor {
   /** A longer chain of tasks that submit tasks resumes in the next iteration, after I/O. */
   private static final int MAX_TASK_GENERATIONS = 16;
 
   /** The number of flushes over which {@link #flushNanos} is averaged. */
-  private static final int FLUSH_SMOOTHING = 1024;
+  private static final int FLUSH_SMOOTHING = 256;
 
   final FairScheduler fairScheduler;
 
   /** As one task, the flushes of a fan-out delay other work by one quantum. */
   final FairQueue batchedFlushes = new FairQueue(this);
 
+  final NodeConnections nodeConnections = new NodeConnections();
+
   private final Thread thread;
+  private final Transport transport;
   private final ManualIoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -61,7 +64,10 @@ final class LoopThread implements FairExecutor {
 
   LoopThread(String name, Transport transport, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    fairScheduler = new FairScheduler(() -> System.nanoTime() + flushNanos * clientFlushes.size());
+    this.transport = transport;
+    fairScheduler =
+        new FairScheduler(
+            () -> System.nanoTime() + flushNanos * clientFlushes.size(), this::serveNodesIfDue);
     // Netty's buffer pool has a thread-local cache only on this kind of thread.
     thread = new FastThreadLocalThread(this::runUntilStopped, name);
     thread.setDaemon(true);
@@ -125,15 +131,9 @@ final class LoopThread implements FairExecutor {
   }
 
   @Override
-  public void executeFairly(Runnable task) {
+  public void executeFairly(Priority priority, Runnable task) {
     checkCurrentThread();
-    fairScheduler.addTask(task);
-  }
-
-  @Override
-  public void executeWithPriority(Runnable task) {
-    checkCurrentThread();
-    fairScheduler.addPriorityTask(task);
+    fairScheduler.addTask(priority, task);
   }
 
   void schedule(long delayNanos, Runnable task) {
@@ -206,45 +206,53 @@ final class LoopThread implements FairExecutor {
   }
 
   private void runIteration() {
-    if (tasks.isEmpty() && !fairScheduler.hasTasks()) {
+    if (tasks.isEmpty() && clientFlushes.isEmpty() && !fairScheduler.hasTasks()) {
       nettyLoop.run(/* waitNanos= */ 0); // Blocks until there is I/O, a timer or a wake-up.
     } else {
       nettyLoop.runNow();
     }
-    takeExternalTasks();
-    runTasks();
-    runFlushes(flushes);
+    serveNodes();
     if (!stopped) {
       fairScheduler.runSlice();
     }
-    runTasksAndFlushes();
+    runTasks();
+    runFlushes();
+    flushClients();
     if (extensionNanos > 0) {
       LockSupport.parkNanos(extendedEndNanos + extensionNanos - System.nanoTime());
       extendedEndNanos = System.nanoTime();
       extensionNanos = 0;
     } else if (takeExternalTasks()) {
       // A sync that ended during the flushes is acknowledged before the sockets are read again.
-      runTasksAndFlushes();
+      serveNodes();
     }
   }
 
-  private void runTasksAndFlushes() {
+  /** Completes the work that the input and other threads have started. */
+  private void serveNodes() {
+    takeExternalTasks();
     runTasks();
-    while (!(flushes.isEmpty() && clientFlushes.isEmpty()) && !stopped) {
-      runFlushes(flushes);
-      flushClients();
+    runFlushes();
+    nodeConnections.recordRead();
+  }
+
+  /** No handler or task may be running. */
+  void serveNodesIfDue() {
+    if (nodeConnections.isReadDue()) {
+      nodeConnections.readConnections(transport);
+      serveNodes();
     }
   }
 
+  /** A flush that is requested meanwhile waits for the next iteration. */
   private void flushClients() {
-    int count = clientFlushes.size();
-    if (count > 0) {
+    for (int count = clientFlushes.size(); count > 0 && !stopped; count--) {
       long startNanos = System.nanoTime();
-      runFlushes(clientFlushes);
-      flushNanos =
-          (FLUSH_SMOOTHING * flushNanos + System.nanoTime() - startNanos)
-              / (FLUSH_SMOOTHING + count);
+      clientFlushes.remove().run();
+      flushNanos += (System.nanoTime() - startNanos - flushNanos) / FLUSH_SMOOTHING;
+      serveNodesIfDue();
     }
+    runFlushes();
   }
 
   private void runTasks() {
@@ -255,9 +263,9 @@ final class LoopThread implements FairExecutor {
     }
   }
 
-  private void runFlushes(Queue<Runnable> queue) {
-    while (!queue.isEmpty() && !stopped) {
-      queue.remove().run();
+  private void runFlushes() {
+    while (!flushes.isEmpty() && !stopped) {
+      flushes.remove().run();
     }
   }
 

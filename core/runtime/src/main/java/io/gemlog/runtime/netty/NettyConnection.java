@@ -13,6 +13,7 @@ import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.message.VersionNegotiation;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.FairExecutor.Priority;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -41,7 +42,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   static final int TARGET_FRAME_BYTES = 64 << 10;
 
   /** Handling this much input costs about as much as holding it for a later quantum. */
-  private static final int MAX_UNHELD_BYTES = 2 << 10;
+  private static final int MAX_UNHELD_BYTES = 256;
 
   /** Beyond this, a larger batch saves little of the cost of a write to the socket. */
   private static final int MAX_BATCHED_BYTES = 16 << 10;
@@ -140,6 +141,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
    */
   void markAsClient() {
     fromClient = true;
+  }
+
+  /** Makes the loop also read this connection between its tasks for clients. */
+  void markAsNode() {
+    loop.nodeConnections.addConnection(this);
+  }
+
+  /** Handles the input that has arrived, without waiting for the selector to report it. */
+  void readInput(Transport transport) {
+    if (state == State.OPEN && channel != null && channel.config().isAutoRead()) {
+      transport.readChannel(channel);
+    }
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
   }
 
   /** Limits the frames that the other side may send. */
@@ -305,8 +322,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void flushBatch() {
     batchedFlushRequested = false;
-    if (!flushRequested && openFrame != null) {
-      flushOutput();
+    if (openFrame != null) {
+      requestFlush();
     }
   }
 
@@ -599,6 +616,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     updateFrameTicket();
   }
 
+  /** The input of thousands of clients would otherwise make this node silent to the others. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (fromClient && loop.shouldYield()) {
+      loop.runGuarded(loop::serveNodesIfDue);
+    }
+  }
+
   /**
    * Shows a client that its large frame is arriving. Its ping waits behind that frame, so on a slow
    * link it would otherwise time out, reconnect and send the frame again.
@@ -640,7 +665,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void holdInput(HeldInput input) {
     heldInput = input;
     updateAutoRead();
-    loop.executeWithPriority(this::resumeInput);
+    loop.executeFairly(Priority.WRITE, this::resumeInput);
   }
 
   private void resumeInput() {

@@ -146,8 +146,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
-  public void executeFairly(Runnable task) {
-    loop.executeFairly(task);
+  public void executeFairly(Priority priority, Runnable task) {
+    loop.executeFairly(priority, task);
   }
 
   @Override
@@ -156,11 +156,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       collectionForecast = CollectionForecast.ofThisProcess();
     }
     return collectionForecast.expectsCollection(getNanoTime());
-  }
-
-  @Override
-  public void executeWithPriority(Runnable task) {
-    loop.executeWithPriority(task);
   }
 
   @Override
@@ -251,6 +246,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     loop.checkCurrentThread();
     NettyConnection connection = new NettyConnection(loop, buffers, frameGate);
     connection.setHandler(handler);
+    if (nodeSettings != null) {
+      connection.markAsNode();
+    }
     resolver.resolveAddress(
         redirectedAddresses.getOrDefault(address.withPartition(0), address),
         socketAddress -> connection.connect(sockets, socketAddress, address.partition(), tls),

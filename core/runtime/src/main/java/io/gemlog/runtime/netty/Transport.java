@@ -1,13 +1,17 @@
 package io.gemlog.runtime.netty;
 
 import io.netty.channel.Channel;
+import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -40,6 +44,15 @@ enum Transport {
 
   IoHandlerFactory createIoHandlerFactory() {
     return this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /** Does what the selector does for a readable stream {@code channel}, which may be empty. */
+  void readChannel(Channel channel) {
+    if (this == EPOLL) {
+      ((IoHandle) channel.unsafe()).handle(null, (EpollIoEvent) () -> EpollIoOps.EPOLLIN);
+    } else {
+      ((AbstractNioChannel.NioUnsafe) channel.unsafe()).read();
+    }
   }
 
   Channel createStreamChannel() {

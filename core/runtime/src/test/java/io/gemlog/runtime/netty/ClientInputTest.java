@@ -69,7 +69,7 @@ final class ClientInputTest {
 
     @Override
     public void onMessage(Message message) {
-      long endNanos = loop.getNanoTime() + FairScheduler.MAX_SLICE_NANOS / MESSAGES_PER_SLICE;
+      long endNanos = loop.getNanoTime() + FairScheduler.INPUT_NANOS / MESSAGES_PER_SLICE;
       while (loop.getNanoTime() < endNanos) {
         Thread.onSpinWait();
       }

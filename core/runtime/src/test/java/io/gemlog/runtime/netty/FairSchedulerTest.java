@@ -1,52 +1,104 @@
 package io.gemlog.runtime.netty;
 
+import static io.gemlog.runtime.FairExecutor.Priority.DELIVERY;
+import static io.gemlog.runtime.FairExecutor.Priority.READ;
+import static io.gemlog.runtime.FairExecutor.Priority.WRITE;
 import static io.gemlog.runtime.netty.FairScheduler.INPUT_NANOS;
-import static io.gemlog.runtime.netty.FairScheduler.MAX_SLICE_NANOS;
+import static io.gemlog.runtime.netty.FairScheduler.MAX_LIMIT_NANOS;
+import static io.gemlog.runtime.netty.FairScheduler.MAX_WRITE_NANOS;
+import static io.gemlog.runtime.netty.FairScheduler.MIN_BUDGET_NANOS;
+import static io.gemlog.runtime.netty.FairScheduler.MIN_LIMIT_NANOS;
 import static io.gemlog.runtime.netty.FairScheduler.QUANTUM_NANOS;
+import static java.util.Collections.frequency;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.runtime.FairExecutor.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FairSchedulerTest {
-  private static final int QUANTA_PER_SLICE = (int) (MAX_SLICE_NANOS / QUANTUM_NANOS);
-
-  private static final int BACKLOG_QUANTA = (int) (FairScheduler.MAX_BACKLOG_NANOS / QUANTUM_NANOS);
+  private static final int QUANTA_PER_SLICE = (int) (MIN_LIMIT_NANOS / QUANTUM_NANOS);
 
   /** Overflows in the first quantum, as {@link System#nanoTime} may. */
   private long nowNanos = Long.MAX_VALUE - QUANTUM_NANOS / 2;
 
-  private final FairScheduler scheduler = new FairScheduler(() -> nowNanos);
-  private final List<Integer> executedTaskIds = new ArrayList<>();
+  private final List<Long> listenerTimes = new ArrayList<>();
+  private final FairScheduler scheduler =
+      new FairScheduler(() -> nowNanos, () -> listenerTimes.add(nowNanos));
+  private final List<Object> executedTaskIds = new ArrayList<>();
 
   @Test
   void runsAllShortTasksInOneSliceInSubmissionOrder() {
     List<Integer> taskIds = IntStream.range(0, 1000).boxed().toList();
-    taskIds.forEach(taskId -> scheduler.addTask(() -> executedTaskIds.add(taskId)));
+    taskIds.forEach(taskId -> scheduler.addTask(DELIVERY, () -> executedTaskIds.add(taskId)));
 
     assertThat(runSliceAfter(0)).isEqualTo(taskIds);
     assertThat(scheduler.hasTasks()).isFalse();
   }
 
   @Test
-  void runsAPriorityTaskAheadOfALongRound() {
-    IntStream.range(0, 10 * QUANTA_PER_SLICE).forEach(this::addInfiniteTask);
-    scheduler.addPriorityTask(() -> executedTaskIds.add(-1));
+  void runsWritesThenDeliveriesThenReads() {
+    List.of(READ, DELIVERY, WRITE).forEach(priority -> addTasks(priority, 1));
 
-    assertThat(runSliceAfter(0)).startsWith(-1).hasSize(1 + QUANTA_PER_SLICE);
+    assertThat(runSliceAfter(0)).containsExactly(WRITE, DELIVERY, READ);
   }
 
   @Test
-  void priorityTasksDoNotStarveTheOthers() {
-    IntStream.range(0, 10 * QUANTA_PER_SLICE)
-        .forEach(index -> scheduler.addPriorityTask(() -> nowNanos += QUANTUM_NANOS));
+  void deliveriesAndReadsGetOnlyWhatTheIterationHasLeft() {
+    addTasks(DELIVERY, 1000);
+    addTasks(READ, 1000);
+
+    List<Object> slice = runSliceAfter(MIN_LIMIT_NANOS - 8 * QUANTUM_NANOS);
+
+    assertThat(frequency(slice, DELIVERY)).isEqualTo(6);
+    assertThat(frequency(slice, READ)).isEqualTo(2);
+  }
+
+  @Test
+  void writesStarveNoOtherQueue() {
     addInfiniteTask(0);
+    runSliceAfter(0);
+    List.of(WRITE, DELIVERY, READ).forEach(priority -> addTasks(priority, 1000));
+
+    List<Object> slice = runSliceAfter(MAX_LIMIT_NANOS);
+
+    assertThat(slice).contains(DELIVERY, READ, 0);
+    assertThat(frequency(slice, WRITE) * QUANTUM_NANOS).isEqualTo(MAX_WRITE_NANOS);
+    assertThat(slice.size() * QUANTUM_NANOS)
+        .isEqualTo(MAX_WRITE_NANOS + MIN_BUDGET_NANOS + QUANTUM_NANOS);
+  }
+
+  @Test
+  void iterationsLengthenUpToTheLimitWhileTasksAreLeftOver() {
+    addTasks(READ, 10_000);
+    assertThat(runSliceAfter(0)).hasSize(QUANTA_PER_SLICE);
+    IntStream.range(0, 100).forEach(index -> runSliceAfter(0));
+    assertThat(runSliceAfter(0)).hasSize((int) (MAX_LIMIT_NANOS / QUANTUM_NANOS));
+
+    while (scheduler.hasTasks()) {
+      runSliceAfter(0);
+    }
+    for (int index = 0; index < 100; index++) {
+      addTasks(READ, 1);
+      runSliceAfter(0);
+    }
+    addTasks(READ, 1000);
+    assertThat(runSliceAfter(0)).hasSize(QUANTA_PER_SLICE);
+  }
+
+  @Test
+  void callsTheListenerOnceForEachQuantumOfShortTasks() {
+    IntStream.range(0, 40)
+        .forEach(index -> scheduler.addTask(DELIVERY, () -> nowNanos += QUANTUM_NANOS / 10));
     long startNanos = nowNanos;
 
-    assertThat(runSliceAfter(0)).containsExactly(0);
-    assertThat(nowNanos - startNanos).isEqualTo(MAX_SLICE_NANOS + QUANTUM_NANOS);
+    runSliceAfter(0);
+
+    assertThat(listenerTimes)
+        .map(nanos -> nanos - startNanos)
+        .containsExactly(QUANTUM_NANOS, 2 * QUANTUM_NANOS, 3 * QUANTUM_NANOS);
   }
 
   @Test
@@ -64,7 +116,7 @@ class FairSchedulerTest {
     long startNanos = nowNanos;
 
     assertThat(runSliceAfter(0)).hasSize(QUANTA_PER_SLICE);
-    assertThat(nowNanos - startNanos).isEqualTo(MAX_SLICE_NANOS);
+    assertThat(nowNanos - startNanos).isEqualTo(MIN_LIMIT_NANOS);
     assertThat(runSliceAfter(0)).containsExactly(QUANTA_PER_SLICE, 0);
   }
 
@@ -74,31 +126,30 @@ class FairSchedulerTest {
     runSliceAfter(0);
 
     assertThat(runSliceAfter(3 * QUANTUM_NANOS)).hasSize(3);
-    assertThat(runSliceAfter(10 * MAX_SLICE_NANOS)).hasSize(BACKLOG_QUANTA);
+    assertThat(runSliceAfter(MAX_LIMIT_NANOS)).hasSize((int) (MIN_BUDGET_NANOS / QUANTUM_NANOS));
   }
 
   @Test
   void backlogKeepsItsShareBehindMoreShortTasksThanASliceRuns() {
     addInfiniteTask(0);
     runSliceAfter(0);
-    IntStream.range(0, 1000)
-        .forEach(index -> scheduler.addTask(() -> nowNanos += QUANTUM_NANOS / 10));
+    addTasks(DELIVERY, 1000);
 
-    assertThat(runSliceAfter(0)).hasSize(BACKLOG_QUANTA);
+    assertThat(frequency(runSliceAfter(0), 0)).isEqualTo(QUANTA_PER_SLICE / 4);
   }
 
   @Test
   void doesNotCountTheTimeWithoutABacklog() {
-    scheduler.addTask(() -> {});
+    scheduler.addTask(DELIVERY, () -> {});
     runSliceAfter(0);
     addInfiniteTask(0);
 
-    assertThat(runSliceAfter(10 * MAX_SLICE_NANOS)).hasSize(1);
+    assertThat(runSliceAfter(10 * MAX_LIMIT_NANOS)).hasSize(1);
   }
 
   @Test
   void endsTheSliceAfterATaskThatDoesNotYield() {
-    scheduler.addTask(() -> nowNanos += MAX_SLICE_NANOS);
+    scheduler.addTask(DELIVERY, () -> nowNanos += MAX_LIMIT_NANOS);
     addInfiniteTask(0);
 
     assertThat(runSliceAfter(0)).isEmpty();
@@ -119,9 +170,22 @@ class FairSchedulerTest {
     assertThat(scheduler.shouldYield()).isFalse();
   }
 
+  /** Adds tasks that each take one quantum, and have their priority as their id. */
+  private void addTasks(Priority priority, int count) {
+    for (int index = 0; index < count; index++) {
+      scheduler.addTask(
+          priority,
+          () -> {
+            executedTaskIds.add(priority);
+            nowNanos += QUANTUM_NANOS;
+          });
+    }
+  }
+
   /** Adds a task that uses each quantum fully, and then submits itself again. */
   private void addInfiniteTask(int taskId) {
     scheduler.addTask(
+        DELIVERY,
         new Runnable() {
           @Override
           public void run() {
@@ -129,13 +193,13 @@ class FairSchedulerTest {
             while (!scheduler.shouldYield()) {
               nowNanos += QUANTUM_NANOS / 10;
             }
-            scheduler.addTask(this);
+            scheduler.addTask(DELIVERY, this);
           }
         });
   }
 
   /** Advances the clock by {@code delayNanos}, and returns the task of each quantum of a slice. */
-  private List<Integer> runSliceAfter(long delayNanos) {
+  private List<Object> runSliceAfter(long delayNanos) {
     nowNanos += delayNanos;
     executedTaskIds.clear();
     scheduler.runSlice();

@@ -76,13 +76,8 @@ public final class ShiftedClock implements EventLoop {
   }
 
   @Override
-  public void executeFairly(Runnable task) {
-    loop.executeFairly(task);
-  }
-
-  @Override
-  public void executeWithPriority(Runnable task) {
-    loop.executeWithPriority(task);
+  public void executeFairly(Priority priority, Runnable task) {
+    loop.executeFairly(priority, task);
   }
 
   @Override

@@ -1,0 +1,43 @@
+package io.gemlog.runtime.netty;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The connections of one loop to other nodes, which it also reads between its tasks for clients. A
+ * selector would report the clients' sockets too, and reading those as often would cost the loop
+ * more than their requests do. Owned by the loop. See journal/saves-first.md.
+ */
+final class NodeConnections {
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
+
+  /** Keeps the reads of empty sockets below a twentieth of the time. */
+  private static final long INTERVAL_NANOS_PER_CONNECTION = TimeUnit.MICROSECONDS.toNanos(20);
+
+  private final List<NettyConnection> connections = new ArrayList<>();
+  private long lastReadNanos;
+
+  void addConnection(NettyConnection connection) {
+    connections.removeIf(NettyConnection::isClosed);
+    connections.add(connection);
+  }
+
+  /** Starts the next interval. */
+  void recordRead() {
+    lastReadNanos = System.nanoTime();
+  }
+
+  boolean isReadDue() {
+    return !connections.isEmpty()
+        && System.nanoTime() - lastReadNanos
+            >= Math.max(MIN_INTERVAL_NANOS, INTERVAL_NANOS_PER_CONNECTION * connections.size());
+  }
+
+  void readConnections(Transport transport) {
+    // A handler may add or remove connections. The selector reports any that this skips.
+    for (int index = 0; index < connections.size(); index++) {
+      connections.get(index).readInput(transport);
+    }
+  }
+}
