@@ -30,6 +30,12 @@ public final class LogName implements Comparable<LogName> {
   private final byte[] bytes;
   private final long hash;
 
+  /** Threads may race to set this, which is safe because it is immutable and names its key. */
+  private @Nullable KeyedHash keyedHash;
+
+  /** A hash of a name under a secret {@code key}. */
+  public record KeyedHash(Object key, long high, int low) {}
+
   private LogName(byte[] bytes) {
     this.bytes = bytes;
     long ownHash = computeHash(bytes);
@@ -122,6 +128,18 @@ public final class LogName implements Comparable<LogName> {
    */
   public int getRangeIndex(int rangeCount) {
     return HashRange.computeIndex(getRoutingHash(), rangeCount);
+  }
+
+  /** Returns the latest argument of {@link #cacheKeyedHash} if it has {@code key}, or null. */
+  @SuppressWarnings("ReferenceEquality")
+  public @Nullable KeyedHash findKeyedHash(Object key) {
+    KeyedHash cached = keyedHash;
+    return cached != null && cached.key == key ? cached : null;
+  }
+
+  /** Spares the later steps of a request the hashing, and the cache miss of the bytes. */
+  public void cacheKeyedHash(KeyedHash value) {
+    keyedHash = value;
   }
 
   /** Returns a hash in which a client cannot cause collisions without knowing {@code seed}. */

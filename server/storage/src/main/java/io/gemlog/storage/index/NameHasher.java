@@ -26,6 +26,21 @@ public record NameHasher(long key0, long key1) {
   private static final int FINALIZATION_ROUNDS = 3;
 
   public Fingerprint computeFingerprint(LogName name) {
+    LogName.KeyedHash hash = name.findKeyedHash(this);
+    if (hash == null) {
+      hash = computeHash(name);
+    }
+    return new Fingerprint(hash.high(), hash.low());
+  }
+
+  /** Makes {@link #computeFingerprint} cheap for this instance of the name. */
+  public void cacheFingerprint(LogName name) {
+    if (name.findKeyedHash(this) == null) {
+      name.cacheKeyedHash(computeHash(name));
+    }
+  }
+
+  private LogName.KeyedHash computeHash(LogName name) {
     byte[] bytes = name.getBytes();
     State state = new State(key0, key1);
     int offset = 0;
@@ -36,7 +51,7 @@ public record NameHasher(long key0, long key1) {
     state.v2 ^= 0xee;
     long high = state.finalizeWord();
     state.v1 ^= 0xdd;
-    return new Fingerprint(high, (int) state.finalizeWord());
+    return new LogName.KeyedHash(this, high, (int) state.finalizeWord());
   }
 
   private static final class State {

@@ -156,6 +156,7 @@ public final class ShardLogs {
 
   /** Implements {@link ShardStorage#tryLoadLogState}. */
   public boolean tryLoadState(LogName name) {
+    hasher.cacheFingerprint(name);
     DeletedNames deletedNames = shared.deletedNames;
     if (deletedNames == null) {
       return true;
