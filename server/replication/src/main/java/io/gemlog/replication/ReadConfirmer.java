@@ -43,6 +43,11 @@ final class ReadConfirmer {
   private void confirmReads() {
     long round = startRound();
     long nowNanos = loop.getNanoTime();
-    waitingQueues.removeIf(queue -> !queue.confirmReads(round, nowNanos));
+    // A cast loads the read, which has left the CPU cache. In toArray, those misses overlap.
+    List<Object> confirmed = new ArrayList<>();
+    waitingQueues.removeIf(queue -> !queue.confirmReads(round, nowNanos, confirmed));
+    for (ReadCallback read : confirmed.toArray(new ReadCallback[0])) {
+      read.onConfirmed();
+    }
   }
 }

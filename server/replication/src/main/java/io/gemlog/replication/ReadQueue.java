@@ -2,14 +2,21 @@ package io.gemlog.replication;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import org.agrona.collections.LongArrayQueue;
 
 /** The reads of one shard that wait for confirmation, in the order of their rounds. */
 final class ReadQueue {
-  private record WaitingRead(long round, long arrivalTick, ReadCallback callback) {}
 
   private final ReadConfirmer confirmer;
   private final ReplicaSet replicaSet;
-  private final Deque<WaitingRead> reads = new ArrayDeque<>();
+
+  // In parallel queues, since an object per read would have left the CPU cache when it is needed.
+  private final Deque<ReadCallback> reads = new ArrayDeque<>();
+  private final LongArrayQueue rounds = new LongArrayQueue();
+  private final LongArrayQueue arrivalTicks = new LongArrayQueue();
+
+  private long lastRound;
   private long tickCount;
   private boolean registered;
 
@@ -23,7 +30,10 @@ final class ReadQueue {
       registered = true;
       confirmer.addQueue(this);
     }
-    reads.add(new WaitingRead(confirmer.getNextRound(), tickCount, callback));
+    lastRound = confirmer.getNextRound();
+    reads.add(callback);
+    rounds.offerLong(lastRound);
+    arrivalTicks.offerLong(tickCount);
     confirmer.requestProgress();
   }
 
@@ -36,14 +46,15 @@ final class ReadQueue {
   }
 
   /**
-   * Releases the confirmed reads, requests what the others need, and returns whether any remain.
+   * Moves reads to {@code confirmed}, requests what the others need, and returns whether any
+   * remain.
    */
-  boolean confirmReads(long currentRound, long nowNanos) {
+  boolean confirmReads(long currentRound, long nowNanos, List<Object> confirmed) {
     if (!reads.isEmpty()) {
-      long confirmedRound =
-          replicaSet.confirmRound(reads.getLast().round(), currentRound, nowNanos);
-      while (!reads.isEmpty() && reads.getFirst().round() <= confirmedRound) {
-        reads.removeFirst().callback().onConfirmed();
+      long confirmedRound = replicaSet.confirmRound(lastRound, currentRound, nowNanos);
+      while (!reads.isEmpty() && rounds.peekLong() <= confirmedRound) {
+        removeFirstTimes();
+        confirmed.add(reads.removeFirst());
       }
     }
     registered = !reads.isEmpty();
@@ -56,8 +67,8 @@ final class ReadQueue {
    */
   void onTick(long timeoutNanos) {
     long expiredTick = ++tickCount - timeoutNanos / ReplicationSettings.TICK_NANOS;
-    while (!reads.isEmpty() && reads.getFirst().arrivalTick() < expiredTick) {
-      reads.removeFirst().callback().onAborted();
+    while (!reads.isEmpty() && arrivalTicks.peekLong() < expiredTick) {
+      abortFirstRead();
     }
   }
 
@@ -65,12 +76,22 @@ final class ReadQueue {
   long getWaitNanos() {
     return reads.isEmpty()
         ? 0
-        : (tickCount - reads.getFirst().arrivalTick()) * ReplicationSettings.TICK_NANOS;
+        : (tickCount - arrivalTicks.peekLong()) * ReplicationSettings.TICK_NANOS;
   }
 
   void abortReads() {
     while (!reads.isEmpty()) {
-      reads.removeFirst().callback().onAborted();
+      abortFirstRead();
     }
+  }
+
+  private void abortFirstRead() {
+    removeFirstTimes();
+    reads.removeFirst().onAborted();
+  }
+
+  private void removeFirstTimes() {
+    rounds.pollLong();
+    arrivalTicks.pollLong();
   }
 }
