@@ -20,6 +20,11 @@ final class RecordQueue {
   /** The charge of each record. Estimating it again would be several cache misses. */
   private int[] charges = new int[records.length];
 
+  /** At least this many of the last records have {@link #lastEpoch}. */
+  private long lastEpochCount;
+
+  private long lastEpoch;
+
   private int head;
   private int size;
 
@@ -45,8 +50,15 @@ final class RecordQueue {
     }
     int slot = getSlot(size++);
     records[slot] = record;
+    lastEpochCount = record.epoch() == lastEpoch ? lastEpochCount + 1 : 1;
+    lastEpoch = record.epoch();
     charges[slot] = record.estimateBytes();
     account.addBytes(charges[slot]);
+  }
+
+  /** Usually avoids the cache miss of the record. */
+  long getFirstEpoch() {
+    return size <= lastEpochCount ? lastEpoch : getRecord(0).epoch();
   }
 
   ShardRecord removeFirst() {
@@ -60,6 +72,7 @@ final class RecordQueue {
 
   void truncate(long newSize) {
     while (size > newSize) {
+      lastEpochCount = 0;
       int slot = getSlot(--size);
       account.addBytes(-charges[slot]);
       records[slot] = null;

@@ -32,6 +32,7 @@ public final class ShardState {
   private final RecordQueue suffix;
   private long commitEpoch;
   private long commitSequence;
+  private int unappliedCount;
   private ClientSessions sessions;
   private long chargedSessionBytes;
 
@@ -155,13 +156,19 @@ public final class ShardState {
     if (transfer != null && commitSequence >= transfer.snapshot().position().sequence()) {
       transfer = null;
     }
-    ShardRecord record = suffix.removeFirst();
-    commitEpoch = record.epoch();
-    return record;
+    commitEpoch = suffix.getFirstEpoch();
+    unappliedCount++;
+    return suffix.removeFirst();
+  }
+
+  /** Returns whether a committed record has yet to be passed to {@link #applyRecord}. */
+  public boolean hasUnappliedRecords() {
+    return unappliedCount > 0;
   }
 
   /** Updates the sessions and the logs, in commit order. */
   public void applyRecord(ShardRecord record) {
+    unappliedCount--;
     if (record.sequence() <= checkpointedSequence) {
       memtables.getActive().chargeUntilFlushed(record.estimateBytes());
     }
