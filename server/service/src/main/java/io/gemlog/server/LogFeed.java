@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.ForkProperties;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.runtime.EventLoop;
@@ -14,8 +15,6 @@ import io.gemlog.storage.EntryRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +28,8 @@ final class LogFeed extends FairTask {
 
   /** With fewer subscriptions that read the storage, a page is unlikely to be needed again. */
   static final int MIN_SHARING_READERS = 4;
+
+  final LogName name;
 
   private final MemoryAccount memory;
   private final RecentEntries recent;
@@ -58,8 +59,9 @@ final class LogFeed extends FairTask {
 
   private boolean roundDue;
 
-  LogFeed(EventLoop loop, MemoryAccount memory) {
+  LogFeed(EventLoop loop, MemoryAccount memory, LogName name) {
     super(loop);
+    this.name = name;
     this.memory = memory;
     this.recent = new RecentEntries(memory);
   }
@@ -115,10 +117,14 @@ final class LogFeed extends FairTask {
     appendDependentCount += subscription.dependsOnAppends() ? change : 0;
   }
 
-  private List<Subscription> copySubscriptions() {
-    return subscriptions.stream()
-        .filter(Objects::nonNull)
-        .collect(Collectors.toCollection(ArrayList::new));
+  List<Subscription> copySubscriptions() {
+    List<Subscription> copy = new ArrayList<>(subscriptionCount);
+    for (Subscription subscription : subscriptions) {
+      if (subscription != null) {
+        copy.add(subscription);
+      }
+    }
+    return copy;
   }
 
   private void sortSubscriptions() {
@@ -130,11 +136,6 @@ final class LogFeed extends FairTask {
       subscriptions.add(subscription);
     }
     sortedByClient = true;
-  }
-
-  /** Sends the subscribers to the next primary. */
-  void redirectSubscriptions() {
-    copySubscriptions().forEach(Subscription::endWithRedirect);
   }
 
   /** {@code change} has resulted in {@code state}. */

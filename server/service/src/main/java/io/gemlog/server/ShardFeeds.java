@@ -7,9 +7,11 @@ import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.replication.CommitListener;
+import io.gemlog.runtime.FairTask;
 import io.gemlog.storage.ShardStorage;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The subscribed logs of one shard, at its primary or a backup, for one epoch. Owned by the loop.
  */
 final class ShardFeeds implements CommitListener {
+  private static final int REDIRECTS_PER_STEP = 32;
+
   final ShardStorage storage;
   final SealedLogs sealedLogs;
   final Supplier<HistoryMark> historyMark;
@@ -29,6 +33,8 @@ final class ShardFeeds implements CommitListener {
 
   /** The subscriptions that an append without property updates can end. */
   private int appendDependentCount;
+
+  private boolean stopped;
 
   ShardFeeds(
       ShardServices services,
@@ -47,6 +53,11 @@ final class ShardFeeds implements CommitListener {
     this.historyMark = historyMark;
   }
 
+  /** Returns whether the replica has left its role. The storage may then change in any way. */
+  boolean isStopped() {
+    return stopped;
+  }
+
   int countSubscriptions(LogName name) {
     LogFeed feed = feeds.get(name);
     return feed == null ? 0 : feed.getSubscriptionCount();
@@ -60,7 +71,7 @@ final class ShardFeeds implements CommitListener {
     services.appendDispatcher.dispatchAppends();
     LogFeed feed = feeds.get(name);
     if (feed == null) {
-      feed = new LogFeed(services.loop, services.subscriptionQuota.getMemory());
+      feed = new LogFeed(services.loop, services.subscriptionQuota.getMemory(), name);
       feed.staged = ForkProperties.isStaged(storage.getLogState(name).properties());
       feeds.put(name, feed);
     }
@@ -69,14 +80,12 @@ final class ShardFeeds implements CommitListener {
     return feed;
   }
 
-  void removeSubscription(LogName name, Subscription subscription) {
+  void removeSubscription(LogFeed feed, Subscription subscription) {
     appendDependentCount -= subscription.dependsOnAppends() ? 1 : 0;
-    feeds.computeIfPresent(
-        name,
-        (_, feed) -> {
-          feed.removeSubscription(subscription);
-          return feed.getSubscriptionCount() == 0 ? null : feed;
-        });
+    feed.removeSubscription(subscription);
+    if (feed.getSubscriptionCount() == 0 && !stopped) {
+      feeds.remove(feed.name);
+    }
   }
 
   /** The storage has committed {@code change}, and no later one. */
@@ -113,6 +122,30 @@ final class ShardFeeds implements CommitListener {
   @Override
   public void onStopped() {
     services.removeFeeds(shard);
-    List.copyOf(feeds.values()).forEach(LogFeed::redirectSubscriptions);
+    stopped = true;
+    if (!feeds.isEmpty()) {
+      new Redirection().requestSteps();
+    }
+  }
+
+  /** Sends the subscribers to the next primary, in steps, so that the other shards do not wait. */
+  private final class Redirection extends FairTask {
+    private final Iterator<LogFeed> remainingFeeds = feeds.values().iterator();
+    private Iterator<Subscription> remainingSubscriptions = Collections.emptyIterator();
+
+    Redirection() {
+      super(services.loop);
+    }
+
+    @Override
+    protected boolean runStep() {
+      if (!remainingSubscriptions.hasNext()) {
+        remainingSubscriptions = remainingFeeds.next().copySubscriptions().iterator();
+      }
+      for (int count = 0; count < REDIRECTS_PER_STEP && remainingSubscriptions.hasNext(); count++) {
+        remainingSubscriptions.next().endWithRedirect();
+      }
+      return remainingSubscriptions.hasNext() || remainingFeeds.hasNext();
+    }
   }
 }

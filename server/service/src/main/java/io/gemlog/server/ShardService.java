@@ -172,12 +172,13 @@ final class ShardService implements PrimaryListener {
     if (subscription == null) {
       return;
     }
-    Runnable start = () -> deferRequest(() -> startSubscription(subscription, name, acceptsBackup));
+    Runnable start = () -> startSubscription(subscription, name, acceptsBackup);
     if (subscription.isConditional()
-        || subscription.needsCurrentState(sealedLogs.getLogState(name))) {
-      confirmSubscription(subscription, start);
+        || (subscription.isUnbound()
+            && subscription.needsCurrentState(sealedLogs.getLogState(name)))) {
+      confirmSubscription(subscription, () -> deferRequest(start));
     } else {
-      start.run();
+      deferRequest(start);
     }
   }
 

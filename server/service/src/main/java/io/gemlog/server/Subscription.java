@@ -53,7 +53,9 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   private final ShardStorage storage;
   private final SealedLogs logs;
   private final long requestId;
-  private final LogName name;
+
+  /** From {@link #start} on it is the feed's instance, so a collection copies only this object. */
+  private LogName name;
 
   /** The index among the subscriptions of its log, which {@link LogFeed} maintains. */
   int feedIndex;
@@ -63,8 +65,8 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   private WriteCondition condition;
 
-  /** Has no {@code maxCreatedAfter} before {@link #start}, or for a client before version 3. */
-  private LogIdentity identity;
+  /** As in {@link LogIdentity}. Unknown before {@link #start}, or for a client before version 3. */
+  private long maxCreatedAfter;
 
   /** Null unless a resumed subscription is starting. */
   private @Nullable MissedViolationSearch violationSearch;
@@ -83,10 +85,11 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     this.logs = feeds.sealedLogs;
     this.requestId = request.requestId();
     this.name = request.name();
-    this.condition = request.condition();
-    this.identity = request.identity();
+    this.condition =
+        request.condition().equals(WriteCondition.NONE) ? WriteCondition.NONE : request.condition();
+    this.maxCreatedAfter = request.identity().maxCreatedAfter();
     this.violationSearch =
-        request.observation().equals(Subscribe.Observation.NONE)
+        !isConditional() || request.observation().equals(Subscribe.Observation.NONE)
             ? null
             : new MissedViolationSearch(storage, name, condition, request.observation());
     this.nextEntryNumber = request.fromEntryNumber();
@@ -101,6 +104,15 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     return phase == Phase.ENDED;
   }
 
+  /** Returns whether this has ended, or only awaits its redirect. It then uses no storage. */
+  private boolean isStopped() {
+    return phase == Phase.ENDED || feeds.isStopped();
+  }
+
+  private boolean isDelivering() {
+    return phase == Phase.DELIVERING && !feeds.isStopped();
+  }
+
   int estimateBytes() {
     return OVERHEAD_BYTES
         + name.getBytes().length
@@ -112,9 +124,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       phase = Phase.STARTING;
       if (isUnbound()) {
         // The primary had the next entry. The client derives the same from its first delivery.
-        identity = LogIdentity.ofCreatedAfter(nextEntryNumber - 1);
+        maxCreatedAfter = nextEntryNumber - 1;
       }
       feed = feeds.addSubscription(name, this);
+      name = feed.name;
       testCondition();
     }
   }
@@ -127,18 +140,17 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   /** Selects the log in the confirmed {@code state}, unless the next entry identifies one. */
   void bindToLog(LogState state) {
     if (phase == Phase.NEW && needsCurrentState(state)) {
-      identity = LogIdentity.ofCreatedAfter(state.createdAfter());
+      maxCreatedAfter = state.createdAfter();
       session.send(new SubscribedLog(requestId, state.createdAfter()));
     }
   }
 
-  private boolean isUnbound() {
-    return identity.maxCreatedAfter() == LogIdentity.ANY_CREATED_AFTER
-        && session.getProtocolVersion() >= 3;
+  boolean isUnbound() {
+    return maxCreatedAfter == LogIdentity.ANY_CREATED_AFTER && session.getProtocolVersion() >= 3;
   }
 
   boolean isDeletedIn(LogState state) {
-    return identity.isDeletedIn(state);
+    return LogIdentity.ofCreatedAfter(maxCreatedAfter).isDeletedIn(state);
   }
 
   boolean isTrimmedIn(LogState state) {
@@ -147,7 +159,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   /** Starts to deliver if the condition holds, after reading any properties that it needs. */
   private void testCondition() {
-    if (phase == Phase.ENDED) {
+    if (isStopped()) {
       return;
     }
     LogState state = logs.getLogState(name);
@@ -199,7 +211,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   /** Tells the client that the condition has held so far. */
   private void sendObservation() {
     observationDue = false;
-    if (phase != Phase.ENDED) {
+    if (!isStopped()) {
       sendDelivery(List.of(), logs.getLogState(name).lastEntryNumber(), feeds.historyMark.get());
     }
   }
@@ -227,7 +239,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
    */
   private void deliverFromMemory() {
     QueryScheduler queries = session.getQueries();
-    if (phase != Phase.DELIVERING || creditBytes <= 0 || !queries.admitsBypass()) {
+    if (!isDelivering() || creditBytes <= 0 || !queries.admitsBypass()) {
       return;
     }
     LogState state = logs.getLogState(name);
@@ -249,7 +261,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   private void searchForViolation() {
-    if (phase == Phase.ENDED) {
+    if (isStopped()) {
       finishRead(0);
       return;
     }
@@ -265,7 +277,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   private void loadProperties() {
-    if (phase == Phase.ENDED) {
+    if (isStopped()) {
       finishRead(0);
       return;
     }
@@ -346,7 +358,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   /** Returns whether {@code entries} continue this cursor, within its credit. */
   private boolean canReceive(List<Entry> entries) {
-    return phase == Phase.DELIVERING
+    return isDelivering()
         && readTask == null
         && Entry.getFirstNumber(entries) == nextEntryNumber
         && Entry.getCostBytes(entries) <= creditBytes;
@@ -413,7 +425,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   void readIfBehind() {
     waitingForCredit = creditBytes <= 0;
-    if (readTask != null || phase != Phase.DELIVERING) {
+    if (readTask != null || !isDelivering()) {
       return;
     }
     if (!waitingForCredit
@@ -435,7 +447,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   private void readStorage() {
-    if (phase == Phase.ENDED) {
+    if (isStopped()) {
       finishRead(0);
       return;
     }
@@ -474,7 +486,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     }
     long costBytes = Entry.getCostBytes(entries);
 
-    if (phase != Phase.ENDED && !entries.isEmpty() && session.getQueries().admitResult(costBytes)) {
+    if (!isStopped() && !entries.isEmpty() && session.getQueries().admitResult(costBytes)) {
       // The end of a sealed log is unknown, so no delivery reaches it.
       long endNumber = logs.getLogState(name).lastEntryNumber() + (logs.isSealed(name) ? 1 : 0);
       advancePast(entries);
@@ -495,7 +507,9 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   private void endWithRefusal(Refusal refusal) {
-    if (phase != Phase.ENDED) {
+    if (feeds.isStopped()) {
+      endWithRedirect();
+    } else if (phase != Phase.ENDED) {
       session.send(refusal);
       session.getSubscriptions().removeSubscription(requestId);
     }
@@ -524,7 +538,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
    */
   void markEnded() {
     if (phase != Phase.NEW) {
-      feeds.removeSubscription(name, this);
+      feeds.removeSubscription(requireNonNull(feed), this);
     }
     phase = Phase.ENDED;
     condition = WriteCondition.NONE;
