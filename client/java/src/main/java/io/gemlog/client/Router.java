@@ -228,7 +228,12 @@ final class Router {
   private void connectToNewestMember(ShardConfiguration configuration) {
     List<Member> members = configuration.members();
     if (!configuration.lacksCopies()) {
-      pool.getConnection(view, members.get(members.size() - 1)).requestOpen();
+      ServerConnection connection = pool.getConnection(view, members.get(members.size() - 1));
+      if (connection.getSocket() == null && !connection.isInDoubt()) {
+        // After its outage, the connection would pass through a server that carries its load.
+        connection.resetBackoff();
+      }
+      connection.requestOpen();
     }
   }
 
