@@ -3,6 +3,8 @@ package io.gemlog.replication;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.PeerMessage.AcceptHandoff;
+import io.gemlog.protocol.message.PeerMessage.OfferHandoff;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
@@ -25,10 +27,6 @@ public final class Backup implements ReplicaRole {
     this.context = context;
     this.replica = replica;
     this.follower = replica.getFollower();
-    context
-        .throttle()
-        .getHandoffRamp()
-        .startRamp(getConfiguration().getPrimary(), context.loop().getNanoTime());
   }
 
   public ShardConfiguration getConfiguration() {
@@ -118,7 +116,11 @@ public final class Backup implements ReplicaRole {
 
   @Override
   public void onMessage(Peer sender, ShardMessage message) {
-    follower.onMessage(sender, message);
+    if (!(message instanceof OfferHandoff offer)) {
+      follower.onMessage(sender, message);
+    } else if (context.handoffs().tryAdmitHandoff(offer.urgent())) {
+      sender.send(new AcceptHandoff(offer.shard()));
+    }
   }
 
   @Override

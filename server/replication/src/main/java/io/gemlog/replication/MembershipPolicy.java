@@ -7,6 +7,7 @@ import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.Witness;
+import io.gemlog.protocol.message.PeerMessage.OfferHandoff;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.replication.transfer.Throttle;
@@ -32,6 +33,12 @@ final class MembershipPolicy {
 
   /** True only during {@link #onBarrierDecided}. */
   private boolean barrierDecided;
+
+  /** Null except during {@link #onHandoffAccepted}. */
+  private @Nullable Member acceptingBackup;
+
+  /** Since when the previous primary has been healthy, or {@link Long#MAX_VALUE}. */
+  private long previousPrimaryHealthyNanos = Long.MAX_VALUE;
 
   /** The learner whose request for a stream waits for the throttle, or null. */
   private @Nullable Peer waitingLearner;
@@ -82,6 +89,7 @@ final class MembershipPolicy {
   }
 
   void evaluateMembership() {
+    updatePreviousPrimaryHealth();
     Proposal undecided = replica.getUndecidedProposal();
     replicaSet.dropLearners(
         learner ->
@@ -291,32 +299,58 @@ final class MembershipPolicy {
         && configuration.hasSiblingOf(context.self().serverId())) {
       successor = configuration.selectSuccessor();
     }
-    long stableNanos = context.loop().getNanoTime() - replica.getInstalledNanos();
     // A change of targets can restore full strength, but only a proposal releases the holders.
     if ((retained.size() < configuration.members().size() || hasFormerHolders)
         && configuration.getLearners().isEmpty()) {
       replica.proposeMembers(retained, "every target is a member");
     } else if (!preferred
         && successor != null
-        && stableNanos >= context.settings().handoffDelayNanos()
-        && (mayBecomePrimary(successor) || !targets.contains(context.self().serverId()))
-        && tryAdmitHandoff(successor)) {
-      proposePrimary(successor, "handoff to the preferred primary");
+        && hasHandoffDelayPassed(successor)
+        && (mayBecomePrimary(successor) || !targets.contains(context.self().serverId()))) {
+      advanceHandoff(successor);
     }
   }
 
+  /** For the previous primary, the delay includes its catch-up. */
+  private boolean hasHandoffDelayPassed(Member successor) {
+    long startNanos =
+        successor.equals(replica.getPreviousPrimary())
+            ? Math.min(previousPrimaryHealthyNanos, replica.getInstalledNanos())
+            : replica.getInstalledNanos();
+    return context.loop().getNanoTime() - startNanos >= context.settings().handoffDelayNanos();
+  }
+
+  private void updatePreviousPrimaryHealth() {
+    Member previous = replica.getPreviousPrimary();
+    previousPrimaryHealthyNanos =
+        previous != null && context.peers().getStatus(previous) == PeerStatus.HEALTHY
+            ? Math.min(previousPrimaryHealthyNanos, context.loop().getNanoTime())
+            : Long.MAX_VALUE;
+  }
+
   /**
-   * The previous primary has compiled its code, and its load may be what congests this server. See
-   * journal/suspensions-near-saturation.md.
+   * Offers the shard, or proposes the handoff that {@code successor} has accepted. The throttle
+   * does not delay the previous primary, whose load may be what congests this server.
    */
-  private boolean tryAdmitHandoff(Member successor) {
-    Throttle throttle = context.throttle();
-    return replica.isPreviousPrimary(successor)
-        ? throttle.tryReturnStep()
-        : throttle
-                .getHandoffRamp()
-                .admitsHandoff(replica.getShard(), successor, context.loop().getNanoTime())
-            && throttle.tryPlannedStep();
+  private void advanceHandoff(Member successor) {
+    boolean returns = successor.equals(replica.getPreviousPrimary());
+    if (successor.equals(acceptingBackup)) {
+      if (returns || context.throttle().tryPlannedStep()) {
+        proposePrimary(successor, "handoff to the preferred primary");
+      }
+    } else if (returns || context.throttle().permitsChange()) {
+      boolean urgent =
+          context.handoffs().hasFlushBacklog()
+              || !replica.getConfiguration().targets().contains(context.self().serverId());
+      requireNonNull(context.peers().findPeer(successor))
+          .send(new OfferHandoff(replica.getShard(), urgent));
+    }
+  }
+
+  void onHandoffAccepted(Member backup) {
+    acceptingBackup = backup;
+    replica.evaluateMembership();
+    acceptingBackup = null;
   }
 
   private boolean mayBecomePrimary(Member backup) {

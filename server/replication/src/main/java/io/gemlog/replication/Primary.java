@@ -5,6 +5,7 @@ import io.gemlog.protocol.cluster.EpochBoundary;
 import io.gemlog.protocol.cluster.HistoryMark;
 import io.gemlog.protocol.cluster.RecoveryHistory;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import io.gemlog.protocol.message.PeerMessage.AcceptHandoff;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
@@ -338,7 +339,6 @@ public final class Primary implements ReplicaRole {
     long recordCount = storage.getCommitSequence() - reportedSequence;
     if (recordCount > 0) {
       reportedSequence += recordCount;
-      context.throttle().getHandoffRamp().recordCommits(recordCount);
       context.loads().addRecords(replica.getShard(), recordCount);
     }
     announceStoredAppointments();
@@ -371,6 +371,7 @@ public final class Primary implements ReplicaRole {
           policy.evaluateMembership();
         }
       }
+      case AcceptHandoff _ -> policy.onHandoffAccepted(sender.getMember());
       case RequestStream _ -> policy.onStreamRequested(sender);
       default -> {}
     }

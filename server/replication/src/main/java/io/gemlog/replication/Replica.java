@@ -154,9 +154,9 @@ public final class Replica {
     return follower;
   }
 
-  /** Returns whether the current primary has taken this shard from the process {@code member}. */
-  boolean isPreviousPrimary(Member member) {
-    return member.equals(previousPrimary);
+  /** Returns the process from which the current primary has taken this shard, if that is known. */
+  @Nullable Member getPreviousPrimary() {
+    return previousPrimary;
   }
 
   long getInstalledNanos() {

@@ -9,6 +9,7 @@ import io.gemlog.replication.control.SalvageFile;
 import io.gemlog.replication.control.ViewLog;
 import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peers;
+import io.gemlog.replication.transfer.HandoffAdmission;
 import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.witness.Segments;
@@ -38,6 +39,7 @@ public record ReplicationContext(
     ShardLoads loads,
     GracefulShutdown gracefulShutdown,
     Throttle throttle,
+    HandoffAdmission handoffs,
     TransferClient transfers,
     ServerMetrics metrics,
     PrimaryListener.Factory listeners) {}

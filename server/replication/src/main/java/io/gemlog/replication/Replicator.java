@@ -27,6 +27,7 @@ import io.gemlog.replication.peer.FailureDetector;
 import io.gemlog.replication.peer.Peer;
 import io.gemlog.replication.peer.Peers;
 import io.gemlog.replication.recovery.InventoryExchange;
+import io.gemlog.replication.transfer.HandoffAdmission;
 import io.gemlog.replication.transfer.Throttle;
 import io.gemlog.replication.transfer.TransferClient;
 import io.gemlog.replication.transfer.TransferSource;
@@ -123,6 +124,7 @@ public final class Replicator {
             new ShardLoads(loop.getNanoTime()),
             new GracefulShutdown(),
             throttle,
+            new HandoffAdmission(loop),
             new TransferClient(loop, storage, throttle, settings.transferPageBytes()),
             metrics,
             listeners);
@@ -252,6 +254,7 @@ public final class Replicator {
               TimeUnit.NANOSECONDS.toMillis(ReplicationSettings.TICK_NANOS));
     }
     context.throttle().onTick(replicas.size(), backlogged);
+    context.handoffs().onTick(replicas.size(), storage.isOverloaded());
     if (context.detector().hasFailingReads()
         || context.peers().getWatchedPeers().stream().anyMatch(Peer::hasSlowPath)) {
       // Either can call for the handoff of a settled shard, and changes no status.

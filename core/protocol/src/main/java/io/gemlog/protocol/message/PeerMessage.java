@@ -202,6 +202,35 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
+  /**
+   * A primary asks a backup whether it has capacity to become the primary. It repeats this at each
+   * tick until it gets an {@link AcceptHandoff}.
+   *
+   * @param urgent whether the sender is leaving the shard, or its own flushes are behind
+   */
+  record OfferHandoff(int shard, boolean urgent) implements ShardMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeBoolean(urgent);
+    }
+
+    static OfferHandoff readFrom(ByteReader reader) {
+      return new OfferHandoff(reader.readVarInt(), reader.readBoolean());
+    }
+  }
+
+  /** Answers an {@link OfferHandoff}. The primary proposes the handoff if that is still due. */
+  record AcceptHandoff(int shard) implements ShardMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard);
+    }
+
+    static AcceptHandoff readFrom(ByteReader reader) {
+      return new AcceptHandoff(reader.readVarInt());
+    }
+  }
+
   /** A learner that has nearly caught up asks the primary for a stream. */
   record RequestStream(int shard) implements ShardMessage {
 

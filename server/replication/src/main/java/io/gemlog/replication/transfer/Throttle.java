@@ -48,9 +48,6 @@ public final class Throttle {
   /** A change that restores no lost copy counts this many times. */
   private static final int PLANNED_CHANGE_COST = 16;
 
-  /** The same for a handoff that undoes a failover. */
-  private static final int RETURN_CHANGE_COST = 4;
-
   /** The order of waiting steps. */
   public enum Priority {
     /** Continues a copy. It waits for no active step, which may depend on it at another server. */
@@ -69,7 +66,6 @@ public final class Throttle {
   private final int pageBytes;
   private final Deque<Step> continuations = new ArrayDeque<>();
   private final Deque<Step> starts = new ArrayDeque<>();
-  private final HandoffRamp handoffRamp = new HandoffRamp();
   private int activeStepCount;
   private long nextStepNanos;
 
@@ -184,20 +180,16 @@ public final class Throttle {
     return tryChange(PLANNED_CHANGE_COST);
   }
 
-  /** Returns whether to hand a shard back to its previous primary now, and counts it if so. */
-  public boolean tryReturnStep() {
-    return tryChange(RETURN_CHANGE_COST);
+  /** Returns whether a change would be permitted now, without counting it. */
+  public boolean permitsChange() {
+    intervalsSinceWork = 0;
+    return changeCredit > 0;
   }
 
   private boolean tryChange(int cost) {
-    intervalsSinceWork = 0;
-    boolean permitted = changeCredit > 0;
+    boolean permitted = permitsChange();
     changeCredit -= permitted ? cost : 0;
     return permitted;
-  }
-
-  public HandoffRamp getHandoffRamp() {
-    return handoffRamp;
   }
 
   public void recordCommitLatency(long nanos) {
@@ -211,7 +203,6 @@ public final class Throttle {
 
   /** Ends an interval, which counts as congested if clients are {@code backlogged}. */
   public void onTick(int replicaCount, boolean backlogged) {
-    handoffRamp.onTick();
     intervalsSinceWork = Math.min(intervalsSinceWork + 1, IDLE_INTERVALS);
     intervalsSinceSample = sampleCount > 0 ? 0 : Math.min(intervalsSinceSample + 1, IDLE_INTERVALS);
     if (sampleCount > 0) {
