@@ -7,34 +7,36 @@ import io.gemlog.runtime.FairTask;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 
 /**
- * Starts the confirmed queries of one connection, in order and in its quantum. A query costs mostly
- * cache misses, which overlap if its log is prefetched together with others: with those of all
- * connections in the same confirmation or, behind a backlog, with the next of this connection.
- * Owned by the loop. See journal/request-cost.md.
+ * Starts the confirmed queries of one connection, in order and in its quantum. Owned by the loop.
  */
 final class ConfirmedQueries extends FairTask {
-  private static final int PREFETCH_COUNT = 32;
 
   // A step answers several small queries, since the loop reads the clock after each step.
   private static final int MAX_STEP_QUERIES = 16;
   private static final int MAX_STEP_BYTES = 32 << 10;
 
   private final Connection connection;
+  private final QueryPrefetcher prefetcher;
   private final Deque<Query<?>> queries = new ArrayDeque<>(0);
 
   /** How many of the first queries have been prefetched. */
   private int prefetchedCount;
 
-  ConfirmedQueries(EventLoop loop, Connection connection) {
+  /** Whether the {@link QueryPrefetcher} has this in its queue. */
+  boolean awaitsPrefetch;
+
+  ConfirmedQueries(EventLoop loop, Connection connection, QueryPrefetcher prefetcher) {
     super(loop);
+    this.prefetcher = prefetcher;
     this.connection = connection;
   }
 
   void addQuery(Query<?> query) {
-    if (prefetchedCount == queries.size() && query.tryPrefetchStorage()) {
-      prefetchedCount++;
+    if (queries.isEmpty()) {
+      prefetcher.addConnection(this);
     }
     queries.add(query);
     requestSteps();
@@ -57,7 +59,7 @@ final class ConfirmedQueries extends FairTask {
         count < MAX_STEP_QUERIES && !queries.isEmpty() && connection.getQueuedBytes() < limitBytes;
         count++) {
       if (prefetchedCount == 0) {
-        prefetchNextQueries();
+        prefetcher.prefetchQueries(this);
       }
       prefetchedCount--;
       queries.remove().startQuery();
@@ -65,11 +67,13 @@ final class ConfirmedQueries extends FairTask {
     return !queries.isEmpty();
   }
 
-  private void prefetchNextQueries() {
+  /** Adds the first queries to {@code batch}, until that has {@code maxSize}. */
+  void collectQueries(List<Query<?>> batch, int maxSize) {
+    prefetchedCount = 0;
     for (Iterator<Query<?>> next = queries.iterator();
-        next.hasNext() && prefetchedCount < PREFETCH_COUNT;
+        next.hasNext() && batch.size() < maxSize;
         prefetchedCount++) {
-      next.next().tryPrefetchStorage();
+      batch.add(next.next());
     }
   }
 }

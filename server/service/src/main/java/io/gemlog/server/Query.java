@@ -41,10 +41,13 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
   /** Drops what an attempt has read, which is not charged while the query waits. */
   void discardState() {}
 
-  /** Hints at what the query is about to read, or returns false if too many hints are pending. */
-  boolean tryPrefetchStorage() {
-    return true;
+  /** Loads the request into the CPU cache, and returns an arbitrary value. */
+  long prefetchRequest() {
+    return 0;
   }
+
+  /** Tells the storage what the query is about to read. */
+  void requestPrefetch() {}
 
   final void submitQuery() {
     if (session.getQueries().admitQuery(chargedBytes)) {

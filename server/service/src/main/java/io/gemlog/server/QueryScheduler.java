@@ -50,7 +50,7 @@ final class QueryScheduler {
 
   QueryScheduler(
       EventLoop loop, Connection connection, Quota serverQuota, RunningReads runningReads) {
-    this.confirmedQueries = new ConfirmedQueries(loop, connection);
+    this.confirmedQueries = new ConfirmedQueries(loop, connection, runningReads.prefetcher);
     this.loop = loop;
     this.connection = connection;
     this.serverQuota = serverQuota;

@@ -23,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads the state of a log and a range of its entries. */
 final class ReadQuery extends Query<List<Entry>> {
   private static final int STRING_OVERHEAD_BYTES = 48;
+  private static final EntryRange EMPTY_RANGE = EntryRange.ofRetained(LogState.NEVER_WRITTEN);
 
   private final Read request;
   private final long startNanos;
   private LogState state = LogState.NEVER_WRITTEN;
-  private EntryRange range = EntryRange.ofRetained(state);
+  private EntryRange range = EMPTY_RANGE;
   private boolean sealed;
 
   /** Whether a bound of the read can lie among entries that a trim has removed. */
@@ -56,8 +57,13 @@ final class ReadQuery extends Query<List<Entry>> {
   }
 
   @Override
-  boolean tryPrefetchStorage() {
-    return shard.getStorage().tryPrefetchLog(request.name());
+  long prefetchRequest() {
+    return request.name().getHash() + request.range().lastCount() + startNanos;
+  }
+
+  @Override
+  void requestPrefetch() {
+    shard.getStorage().requestPrefetch(request.name());
   }
 
   @Override

@@ -15,6 +15,8 @@ import java.util.SequencedSet;
  * served round robin, as one task of the loop. Owned by the loop.
  */
 final class RunningReads extends FairTask {
+  final QueryPrefetcher prefetcher = new QueryPrefetcher();
+
   private final int maxCount;
   private final SequencedSet<QueryScheduler> waitingSchedulers = new LinkedHashSet<>();
   private int count;

@@ -88,6 +88,28 @@ public final class ClientSessions {
     return session == null ? 0 : session.lastRequestId;
   }
 
+  /**
+   * Loads what the next receipt of each client changes in the corresponding element of {@code
+   * tables}, and returns an arbitrary value. In each short loop, the cache misses overlap.
+   */
+  public static long prefetchSessions(ClientSessions[] tables, long[] clientIds, int count) {
+    long sum = 0;
+    @Nullable Session[] found = new Session[count];
+    for (int index = 0; index < count; index++) {
+      sum += tables[index].sessions.size();
+    }
+    for (int index = 0; index < count; index++) {
+      found[index] = tables[index].sessions.get(clientIds[index]);
+    }
+    for (Session session : found) {
+      sum += session == null ? 0 : session.oldestRetainedId + session.ring.length;
+    }
+    for (Session session : found) {
+      sum += session == null ? 0 : session.getRequestId(session.count);
+    }
+    return sum;
+  }
+
   public @Nullable Outcome findOutcome(long clientId, long requestId) {
     Session session = sessions.get(clientId);
     return session == null ? null : session.findOutcome(requestId);

@@ -167,14 +167,20 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
-  public boolean tryPrefetchLog(LogName name) {
-    return entryReader.tryPrefetchTail(state.logs, name);
+  public void requestPrefetch(LogName name) {
+    entryReader.requestPrefetch(state.logs, name);
+  }
+
+  @Override
+  public void prefetchRequestedLogs() {
+    groupCommit.applyQueue.applyRecords();
+    entryReader.prefetchTails();
   }
 
   @Override
   public LogState getLogState(LogName name) {
-    entryReader.prefetchTails();
-    return getAppliedState().logs.getState(name);
+    // The commits of other shards stay in their batch.
+    return (state.hasUnappliedRecords() ? getAppliedState() : state).logs.getState(name);
   }
 
   /** A pending commit only adds a name to the memory, so this does not end its batch. */

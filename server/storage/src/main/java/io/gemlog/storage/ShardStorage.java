@@ -64,11 +64,11 @@ public interface ShardStorage extends RecordLog {
   /** Returns the shortest TTL of any log, or -1 if none has one, without reading the disk. */
   long getMinTtlSeconds();
 
-  /**
-   * Hints that the log's state and last entry are about to be read, together with other logs.
-   * Returns false if the CPU cache would not hold more until then.
-   */
-  boolean tryPrefetchLog(LogName name);
+  /** Hints that the log's state and last entry are about to be read, together with other logs. */
+  void requestPrefetch(LogName name);
+
+  /** Loads the logs of {@link #requestPrefetch} into the CPU cache, those of other shards too. */
+  void prefetchRequestedLogs();
 
   /** Returns the state of a log, with a {@link PropertySummary}, without reading the disk. */
   LogState getLogState(LogName name);

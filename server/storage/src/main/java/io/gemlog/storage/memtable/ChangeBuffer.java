@@ -123,16 +123,19 @@ public final class ChangeBuffer {
 
   /** See {@link EncodedChange#findOnlyEntry}. */
   public @Nullable List<Entry> findOnlyEntry(int pointer, LogName name, long number) {
-    int address = getTable().getChangeAddress(pointer - (int) firstNumber);
-    return memtable.getSlabs().findOnlyEntry(address, name, number);
+    return memtable.getSlabs().findOnlyEntry(getChangeAddress(pointer), name, number);
   }
 
   public int getPreviousPointer(int pointer) {
     return getTable().getPreviousPointer(pointer - (int) firstNumber);
   }
 
-  public int prefetchChange(int pointer) {
-    return getTable().prefetchChange(pointer - (int) firstNumber);
+  public int getRowAddress(int pointer) {
+    return getTable().getRowAddress(pointer - (int) firstNumber);
+  }
+
+  public int getChangeAddress(int pointer) {
+    return getTable().getChangeAddress(pointer - (int) firstNumber);
   }
 
   public Snapshot takeSnapshot() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record ChangeTable(Slabs slabs, int[] pageAddresses) {
-  static final int ROW_BYTES = 16;
+  public static final int ROW_BYTES = 16;
   static final int PAGE_ROWS = 32;
   static final int PAGE_BYTES = PAGE_ROWS * ROW_BYTES + Long.BYTES;
 
@@ -77,7 +77,7 @@ public record ChangeTable(Slabs slabs, int[] pageAddresses) {
     return readInt(getRowAddress(index) + ADDRESS_OFFSET);
   }
 
-  private int getRowAddress(int index) {
+  int getRowAddress(int index) {
     return pageAddresses[index / PAGE_ROWS] + index % PAGE_ROWS * ROW_BYTES;
   }
 

@@ -88,7 +88,7 @@ public final class Memtable {
     return buffers;
   }
 
-  Slabs getSlabs() {
+  public Slabs getSlabs() {
     return slabs;
   }
 

@@ -22,11 +22,11 @@ public record Slabs(byte[][] arrays, int offsetBits) {
     return slabBytes < REGION_SLAB_BYTES / 2 ? (int) slabBytes : REGION_SLAB_BYTES;
   }
 
-  byte[] getArray(int address) {
+  public byte[] getArray(int address) {
     return arrays[address >>> offsetBits];
   }
 
-  int getOffset(int address) {
+  public int getOffset(int address) {
     return address & ((1 << offsetBits) - 1);
   }
 

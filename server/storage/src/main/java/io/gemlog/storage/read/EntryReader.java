@@ -56,9 +56,9 @@ public final class EntryReader {
         new ReadAhead(loop, settings.get(StorageSettings.READ_AHEAD_SIZE), this::submitRead);
   }
 
-  /** Implements {@link ShardStorage#tryPrefetchLog}. It takes effect in {@link #prefetchTails}. */
-  public boolean tryPrefetchTail(ShardLogs logs, LogName name) {
-    return tailPrefetcher.tryAddLog(logs, name);
+  /** Implements {@link ShardStorage#requestPrefetch}. It takes effect in {@link #prefetchTails}. */
+  public void requestPrefetch(ShardLogs logs, LogName name) {
+    tailPrefetcher.addLog(logs, name);
   }
 
   public void prefetchTails() {

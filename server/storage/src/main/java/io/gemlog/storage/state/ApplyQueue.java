@@ -12,7 +12,7 @@ import java.util.List;
  * Owned by the loop.
  */
 public final class ApplyQueue {
-  private static final int BATCH_SIZE = 64;
+  private static final int BATCH_SIZE = Prefetcher.MAX_LOG_COUNT;
 
   private final Prefetcher prefetcher = new Prefetcher();
 

@@ -1,11 +1,15 @@
 package io.gemlog.storage.state;
 
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
+import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.index.NameHasher;
 import io.gemlog.storage.memtable.ChangeBuffer;
+import io.gemlog.storage.memtable.ChangeTable;
+import io.gemlog.storage.memtable.Slabs;
 import io.gemlog.storage.read.ReadCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Prefetcher {
   /** About 12 cache lines of each log must stay in the core's own cache until they are used. */
-  private static final int MAX_LOG_COUNT = 256;
+  static final int MAX_LOG_COUNT = 64;
 
   private static final int CACHE_LINE_BYTES = 64;
-
-  /** Covers a typical change. The processor prefetches the rest of a longer one by itself. */
-  private static final int PREFETCH_BYTES = 6 * CACHE_LINE_BYTES;
+  private static final byte[] EMPTY_ROW = new byte[ChangeTable.ROW_BYTES];
 
   // New for each batch: G1 needs a memory fence for each reference stored in an old array.
   private List<ShardLogs> shards = new ArrayList<>();
@@ -32,29 +34,35 @@ public final class Prefetcher {
   private final long[] fingerprintHighs = new long[MAX_LOG_COUNT];
   private final int[] fingerprintLows = new int[MAX_LOG_COUNT];
   private final int[] tailPointers = new int[MAX_LOG_COUNT];
+  private final int[] offsets = new int[MAX_LOG_COUNT];
+  private final long[] clientIds = new long[MAX_LOG_COUNT];
 
   /** Java has no prefetch instruction. Storing this sum makes the compiler keep the loads. */
   @SuppressWarnings("UnusedVariable")
   private long loadedSum;
 
-  /** Loads the cache lines from {@code start}, and returns a value that the caller must store. */
+  /**
+   * Loads the cache lines of a typical change from {@code start}, and returns a value that the
+   * caller must store. The processor prefetches the rest of a longer one by itself.
+   */
   public static int loadLines(byte[] array, int start) {
-    int sum = 0;
-    int end = Math.min(start + PREFETCH_BYTES, array.length);
-    for (int offset = start; offset < end; offset += CACHE_LINE_BYTES) {
-      sum += array[offset];
-    }
-    return sum;
+    // Without a loop, whose end the processor would mispredict.
+    int last = array.length - 1;
+    return last < 0
+        ? 0
+        : array[Math.min(start, last)]
+            + array[Math.min(start + CACHE_LINE_BYTES, last)]
+            + array[Math.min(start + 2 * CACHE_LINE_BYTES, last)]
+            + array[Math.min(start + 3 * CACHE_LINE_BYTES, last)]
+            + array[Math.min(start + 4 * CACHE_LINE_BYTES, last)];
   }
 
-  /** Adds a log to the next batch of {@link #prefetchTails}, or returns false if that is full. */
-  public boolean tryAddLog(ShardLogs shard, LogName name) {
-    if (names.size() == MAX_LOG_COUNT) {
-      return false;
+  /** Adds a log to the next batch of {@link #prefetchTails}, unless that is full. */
+  public void addLog(ShardLogs shard, LogName name) {
+    if (names.size() < MAX_LOG_COUNT) {
+      shards.add(shard);
+      names.add(name);
     }
-    shards.add(shard);
-    names.add(name);
-    return true;
   }
 
   /**
@@ -72,21 +80,42 @@ public final class Prefetcher {
       tailPointers[index] = shard.findTailPointer(getFingerprint(index));
       buffers[index] = shard.findBuffer(tailPointers[index]);
     }
+    // The positions are computed apart from the loads, so that more of those are under way at once.
+    byte[][] arrays = new byte[buffers.length][];
     for (int index = 0; index < buffers.length; index++) {
       ChangeBuffer buffer = buffers[index];
-      loadedSum +=
-          buffer == null
-              ? cache.prefetchSlot(names.get(index))
-              : buffer.getPreviousPointer(tailPointers[index]);
+      if (buffer == null) {
+        loadedSum += cache.prefetchSlot(names.get(index));
+        arrays[index] = EMPTY_ROW;
+        offsets[index] = 0;
+      } else {
+        locateAddress(arrays, index, buffer, buffer.getRowAddress(tailPointers[index]));
+      }
+    }
+    long sum = 0;
+    for (int index = 0; index < arrays.length; index++) {
+      sum +=
+          arrays[index][offsets[index]] + arrays[index][offsets[index] + ChangeTable.ROW_BYTES - 1];
     }
     for (int index = 0; index < buffers.length; index++) {
       ChangeBuffer buffer = buffers[index];
-      loadedSum +=
-          buffer == null
-              ? cache.prefetchResult(names.get(index))
-              : buffer.prefetchChange(tailPointers[index]);
+      if (buffer == null) {
+        loadedSum += cache.prefetchResult(names.get(index));
+      } else {
+        locateAddress(arrays, index, buffer, buffer.getChangeAddress(tailPointers[index]));
+      }
     }
+    for (int index = 0; index < arrays.length; index++) {
+      sum += loadLines(arrays[index], offsets[index]);
+    }
+    loadedSum += sum;
     clearLogs();
+  }
+
+  private void locateAddress(byte[][] arrays, int index, ChangeBuffer buffer, int address) {
+    Slabs slabs = buffer.memtable.getSlabs();
+    arrays[index] = slabs.getArray(address);
+    offsets[index] = slabs.getOffset(address);
   }
 
   private NameHasher.Fingerprint getFingerprint(int index) {
@@ -95,18 +124,36 @@ public final class Prefetcher {
 
   /** Prefetches each record, and its session and its index slot in the corresponding state. */
   void prefetchCommits(List<ShardState> states, List<ShardRecord> records) {
-    for (int index = 0; index < records.size(); index++) {
-      if (records.get(index).change() instanceof LogChange.Append append) {
-        ShardLogs shard = states.get(index).logs;
-        tryAddLog(shard, append.name());
-        loadedSum += loadLines(append.entries().encoded(), 0) + shard.prefetchNextRow();
+    int count = records.size();
+    @Nullable Change[] changes = new Change[count];
+    @Nullable Receipt[] receipts = new Receipt[count];
+    for (int index = 0; index < count; index++) {
+      changes[index] = records.get(index).change();
+      receipts[index] = records.get(index).receipt();
+    }
+    byte[][] payloads = new byte[count][];
+    int appendCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (changes[index] instanceof LogChange.Append append) {
+        addLog(states.get(index).logs, append.name());
+        payloads[appendCount++] = append.entries().encoded();
       }
     }
-    for (int index = 0; index < records.size(); index++) {
-      Receipt receipt = records.get(index).receipt();
+    ClientSessions[] sessions = new ClientSessions[count];
+    int receiptCount = 0;
+    for (int index = 0; index < count; index++) {
+      Receipt receipt = receipts[index];
       if (receipt != null) {
-        loadedSum += states.get(index).getSessions().getLastRequestId(receipt.clientId());
+        sessions[receiptCount] = states.get(index).getSessions();
+        clientIds[receiptCount++] = receipt.clientId();
       }
+    }
+    loadedSum += ClientSessions.prefetchSessions(sessions, clientIds, receiptCount);
+    for (int index = 0; index < appendCount; index++) {
+      loadedSum += loadLines(payloads[index], 0);
+    }
+    for (int index = 0; index < appendCount; index++) {
+      loadedSum += shards.get(index).prefetchNextRow();
     }
     prefetchSlots();
     clearLogs();
