@@ -2,10 +2,14 @@ package io.gemlog.runtime.netty;
 
 import io.gemlog.protocol.HeapSize;
 import io.gemlog.protocol.codec.ByteWriter;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap buffers that the connections of one loop share, so that an idle connection holds none.
@@ -42,11 +46,29 @@ final class FrameBuffers {
   private final List<Deque<byte[]>> pools =
       Stream.<Deque<byte[]>>generate(ArrayDeque::new).limit(POOLED_LENGTHS.length).toList();
   private final ByteWriter.Allocator allocator = this::replaceArray;
+  private @Nullable ByteBuffer sendBuffer;
   private int pooledBytes;
 
   /** Returns the array in which a frame that arrived in one read is decoded. */
   byte[] getDecodeArray() {
     return decodeArray;
+  }
+
+  /**
+   * Completes {@code frame}, which is below the target size, and returns how many of its bytes
+   * {@code socket} has accepted. That is 0 after an error, which Netty's next attempt reports.
+   */
+  int trySendFrame(ByteWriter frame, Socket socket) {
+    if (sendBuffer == null) {
+      sendBuffer = ByteBuffer.allocateDirect(NettyConnection.TARGET_FRAME_BYTES);
+    }
+    Frames.completeHeader(frame);
+    sendBuffer.put(0, frame.getArray(), 0, frame.getSize());
+    try {
+      return socket.send(sendBuffer, 0, frame.getSize());
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   /** Returns a writer that holds the header of an open frame. */

@@ -18,11 +18,15 @@ final class Frames {
     writer.setVersion(1).writeLong(0);
   }
 
-  /** Completes the header, and returns a direct copy of the frame that the caller must release. */
-  static ByteBuf finishFrame(ByteWriter writer) {
+  static void completeHeader(ByteWriter writer) {
     int payloadBytes = writer.getSize() - HEADER_BYTES;
     writer.setInt(0, payloadBytes);
     writer.setInt(Integer.BYTES, computeChecksum(writer.getArray(), HEADER_BYTES, payloadBytes));
+  }
+
+  /** Completes the header, and returns a direct copy of the frame that the caller must release. */
+  static ByteBuf finishFrame(ByteWriter writer) {
+    completeHeader(writer);
     return PooledByteBufAllocator.DEFAULT
         .directBuffer(writer.getSize())
         .writeBytes(writer.getArray(), 0, writer.getSize());

@@ -22,6 +22,8 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -88,6 +90,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean batchedFlushRequested;
   private boolean drainEventDue;
   private @Nullable Channel channel;
+
+  /** The socket of an epoll channel without TLS, or null. */
+  private @Nullable Socket plainSocket;
+
   private @Nullable ByteWriter openFrame;
   private long finishedBytes;
 
@@ -236,6 +242,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return false;
     }
     channel = newChannel;
+    if (tls == null
+        && newChannel instanceof UnixChannel unix
+        && unix.fd() instanceof Socket socket) {
+      plainSocket = socket;
+    }
     return true;
   }
 
@@ -446,8 +457,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void writeFrames() {
+    int acceptedBytes = trySendOpenFrame();
+    if (acceptedBytes > 0 && openFrame == null) {
+      return;
+    }
     Channel target = requireNonNull(channel);
     finishOpenFrame();
+    if (acceptedBytes > 0) {
+      finishedFrames.get(0).skipBytes(acceptedBytes);
+      finishedBytes -= acceptedBytes;
+    }
     channelBytes += finishedBytes;
     finishedBytes = 0;
     for (ByteBuf frame : finishedFrames) {
@@ -456,6 +475,30 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     finishedFrames.clear();
     target.flush();
+  }
+
+  /**
+   * Offers the only queued frame straight to the socket, without Netty's buffer, promise and
+   * pipeline. Returns the accepted bytes, and releases the frame if that is all of it.
+   */
+  private int trySendOpenFrame() {
+    ByteWriter frame = openFrame;
+    if (frame == null
+        || frame.getSize() == Frames.HEADER_BYTES
+        || channelBytes + finishedBytes > 0
+        || plainSocket == null
+        // Netty reports its own close later, when another file may have the descriptor.
+        || !plainSocket.isOpen()) {
+      return 0;
+    }
+    int acceptedBytes = buffers.trySendFrame(frame, plainSocket);
+    sentBytes += acceptedBytes;
+    if (acceptedBytes == frame.getSize()) {
+      outputStalledTicks = 0;
+      buffers.releaseFrame(frame);
+      openFrame = null;
+    }
+    return acceptedBytes;
   }
 
   private void completeWrite(int frameBytes, @Nullable Throwable cause) {

@@ -166,6 +166,26 @@ final class NetworkTest {
   }
 
   @Test
+  void continuesASmallFrameThatTheSocketAcceptedInPart() throws Exception {
+    Connection connection = connectAndSend(address, new Ping());
+    takeNext(serverHandler.messages);
+    Connection serverSide = takeNext(accepted);
+    server.runOnLoop(() -> serverSide.setReadEnabled(false));
+    String padding = "x".repeat(NettyConnection.TARGET_FRAME_BYTES - 1000);
+    int messageCount = 0;
+    // Each task sees the result of the flushes of earlier iterations.
+    while (client.callOnLoop(connection::getQueuedBytes) < 4L * padding.length()) {
+      Goodbye message = new Goodbye(messageCount++ + padding);
+      client.runOnLoop(() -> connection.send(message));
+    }
+
+    server.runOnLoop(() -> serverSide.setReadEnabled(true));
+    for (int index = 0; index < messageCount; index++) {
+      assertThat(takeNext(serverHandler.messages).equals(new Goodbye(index + padding))).isTrue();
+    }
+  }
+
+  @Test
   void reportsADrainAfterABurstThatTheSocketAcceptedWhole() throws Exception {
     connectAndSend(address);
     Connection serverSide = takeNext(accepted);
