@@ -150,6 +150,10 @@ public final class MessageCodec {
     registerType(190, AdminMessage.SplitShard.class, AdminMessage.SplitShard::readFrom);
   }
 
+  private static final int DELIVERY_TAG = getTag(ClientMessage.Delivery.class);
+  private static final int READ_RESULT_TAG = getTag(ClientMessage.ReadResult.class);
+  private static final int REPLICATE_TAG = getTag(PeerMessage.Replicate.class);
+
   private MessageCodec() {}
 
   private static <M extends Message> void registerType(
@@ -163,7 +167,20 @@ public final class MessageCodec {
   }
 
   public static void writeMessage(Message message, ByteWriter writer) {
-    message.writeTo(writer.writeByte(requireNonNull(TAGS.get(message.getClass()))));
+    // A server's most frequent messages need neither a lookup nor an indirect call.
+    if (message instanceof ClientMessage.Delivery delivery) {
+      delivery.writeTo(writer.writeByte(DELIVERY_TAG));
+    } else if (message instanceof ClientMessage.ReadResult result) {
+      result.writeTo(writer.writeByte(READ_RESULT_TAG));
+    } else if (message instanceof PeerMessage.Replicate replicate) {
+      replicate.writeTo(writer.writeByte(REPLICATE_TAG));
+    } else {
+      message.writeTo(writer.writeByte(getTag(message.getClass())));
+    }
+  }
+
+  private static int getTag(Class<?> type) {
+    return requireNonNull(TAGS.get(type));
   }
 
   /** Makes {@code version} apply to the rest of the frame. A message must follow. */
