@@ -214,8 +214,6 @@ public final class LaunchOptions {
     } else if (role == Role.CONTROLLER && serverCount <= MAX_UNCROWDED_SERVERS) {
       options.removeIf(SELECTS_COLLECTOR);
       options.addAll(readJvmOptions("small-controller"));
-    } else if (role == Role.SERVER && areHugePagesOptional()) {
-      options.add("-XX:+UseTransparentHugePages");
     }
     if (overrides.stream().anyMatch(SELECTS_COLLECTOR)) {
       options.removeIf(SELECTS_COLLECTOR); // The JVM refuses to start with two.
@@ -240,19 +238,6 @@ public final class LaunchOptions {
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return Math.max(MIN_SERVER_MEMORY_BYTES, totalBytes / (serverCount + 1));
-  }
-
-  /**
-   * Returns whether Linux gives huge pages to the processes that ask. It closes the sockets of a
-   * killed server only after freeing its memory, which takes 200 ms per GiB of small pages.
-   */
-  private static boolean areHugePagesOptional() {
-    try {
-      return Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
-          .contains("[madvise]");
-    } catch (IOException unsupported) {
-      return false;
-    }
   }
 
   /** Reads one of the argument files that the launch script passes to the JVM. */

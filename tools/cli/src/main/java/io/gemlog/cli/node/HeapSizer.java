@@ -6,10 +6,11 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ final class HeapSizer {
 
   private long excessBytes;
   private boolean busy;
+  private @Nullable MemoryMapping heap;
 
   /** Does nothing with another collector than G1. */
   static void start() {
@@ -64,6 +66,7 @@ final class HeapSizer {
     String idleMinFree = jvm.getVMOption(MIN_FREE_OPTION).getValue();
     String idleMaxFree = jvm.getVMOption(MAX_FREE_OPTION).getValue();
     try {
+      requestHugePages();
       while (true) {
         while (!pollAllocation()) {}
         jvm.setVMOption(MAX_FREE_OPTION, "100");
@@ -71,16 +74,50 @@ final class HeapSizer {
         if (Runtime.getRuntime().totalMemory() < Runtime.getRuntime().maxMemory()) {
           System.gc(); // A concurrent marking, which resizes the heap.
         }
-        Optional<HeapPrefaulter> prefaulter = HeapPrefaulter.tryCreate();
+        requestHugePages();
+        HeapPrefaulter prefaulter =
+            new HeapPrefaulter(Runtime.getRuntime().maxMemory(), this::faultPage);
         do {
-          prefaulter.ifPresent(
-              pages -> pages.prefaultAhead(eden.getUsage(), old.getUsage().getUsed()));
+          prefaulter.prefaultAhead(eden.getUsage(), old.getUsage().getUsed());
         } while (pollAllocation());
         jvm.setVMOption(MIN_FREE_OPTION, idleMinFree);
         jvm.setVMOption(MAX_FREE_OPTION, idleMaxFree);
       }
     } catch (IOException | InterruptedException | RuntimeException cause) {
       LOGGER.warn("Cannot size the heap", cause);
+    }
+  }
+
+  /**
+   * Huge pages save TLB misses, and Linux closes the sockets of a killed server only after freeing
+   * its memory, which takes 200 ms per GiB of small pages. With UseTransparentHugePages, G1 would
+   * clear its mark bitmap in the pause that expands the heap, for 150 ms.
+   */
+  private void requestHugePages() throws IOException {
+    List<MemoryMapping> mappings = MemoryMapping.readMappings();
+    mappings.stream().filter(MemoryMapping::executable).forEach(MemoryMapping::requestHugePages);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (heap == null && Runtime.getRuntime().totalMemory() == heapBytes) {
+      heap = findHeap(mappings, heapBytes);
+    }
+    if (heap != null) {
+      heap.requestHugePages();
+    }
+  }
+
+  /** Objects from a class archive may be mapped over the end of the heap, which shortens it. */
+  static @Nullable MemoryMapping findHeap(List<MemoryMapping> mappings, long heapBytes) {
+    for (MemoryMapping mapping : mappings) {
+      if (!mapping.executable() && mapping.sizeBytes() > heapBytes / 2) {
+        return new MemoryMapping(mapping.address(), heapBytes, /* executable= */ false);
+      }
+    }
+    return null;
+  }
+
+  private void faultPage(long offset) {
+    if (heap != null) {
+      heap.faultPages(offset, HeapPrefaulter.STEP_BYTES);
     }
   }
 

@@ -27,19 +27,6 @@ final class HeapPrefaulterTest {
     assertThat(faultedMib).containsExactlyInAnyOrderElementsOf(listPages(164, 256));
   }
 
-  @Test
-  void theHeapIsNotTheClassSpaceBeforeIt() {
-    String mappings =
-        """
-        29001000-29d95000 rw-p 00001000 fe:00 328742    /jdk/lib/server/classes.jsa
-        2a000000-2a040000 rw-p 00000000 00:00 0
-        700000000-7ffc00000 rw-p 00000000 00:00 0
-        """;
-
-    assertThat(HeapPrefaulter.findHeapAddress(mappings, 4096 * MIB)).hasValue(0x700000000L);
-    assertThat(HeapPrefaulter.findHeapAddress(mappings, 65536 * MIB)).isEmpty();
-  }
-
   private static MemoryUsage createEdenUsage(long usedMib) {
     return new MemoryUsage(0, usedMib * MIB, 256 * MIB, -1);
   }

@@ -2,6 +2,7 @@ package io.gemlog.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class HeapSizerTest {
@@ -21,6 +22,23 @@ final class HeapSizerTest {
       assertThat(sizer.recordAllocation(25 << 20)).isTrue();
     }
     assertThat(countPollsUntil(/* busy= */ false, 0)).isEqualTo(600);
+  }
+
+  @Test
+  void theHeapIsNotTheClassSpaceBeforeIt() {
+    List<MemoryMapping> mappings =
+        MemoryMapping.parseMappings(
+            """
+            29001000-29d95000 rw-p 00001000 fe:00 328742    /jdk/lib/server/classes.jsa
+            2a000000-2a040000 rw-p 00000000 00:00 0
+            700000000-7ffc00000 rw-p 00000000 00:00 0
+            7f0000000000-7f0002000000 rwxp 00000000 00:00 0
+            """);
+
+    assertThat(mappings).map(MemoryMapping::executable).containsExactly(false, false, true);
+    assertThat(HeapSizer.findHeap(mappings, 4L << 30))
+        .isEqualTo(new MemoryMapping(0x700000000L, 4L << 30, /* executable= */ false));
+    assertThat(HeapSizer.findHeap(mappings, 64L << 30)).isNull();
   }
 
   private int countPollsUntil(boolean busy, long bytesPerPoll) {
