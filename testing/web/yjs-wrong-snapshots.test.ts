@@ -1,4 +1,4 @@
-/** A deletion that only a snapshot has never reaches the log. */
+/** A change that only a snapshot has reaches the log only if an edit depends on it. */
 
 import type { GemlogClient } from "@gemlog/client";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
@@ -30,19 +30,28 @@ afterAll(() => Promise.all([browser?.close(), cluster?.remove()]));
 
 const loadDocument = (log: string) => loadEditor(openClient(url), log);
 
-/** Saves `text`, and stores a snapshot without the four characters at `deletionIndex`. */
+const deleteWord = (index: number) => (doc: Y.Doc) =>
+  doc.getText().delete(index, 4);
+
+const prependWord = (doc: Y.Doc) => doc.getText().insert(0, "bad ");
+
+/** Saves `text`, and stores a snapshot that also has `change`. */
 async function storeWrongSnapshot(
   log: string,
   text: string,
-  deletionIndex = 0,
+  change: (doc: Y.Doc) => void = deleteWord(0),
 ) {
   const { provider, doc, saveText } = await loadDocument(log);
   await saveText(text);
   provider.destroy();
-  doc.getText().delete(deletionIndex, 4);
-  await provider.client.putSnapshot(
+  change(doc);
+  await putSnapshot(provider.client, log, doc);
+}
+
+async function putSnapshot(client: GemlogClient, log: string, doc: Y.Doc) {
+  await client.putSnapshot(
     log,
-    await provider.client.getLastEntryNumber(log),
+    await client.getLastEntryNumber(log),
     await encodeState({
       update: Y.encodeStateAsUpdateV2(doc),
       hasDeletedContent: false,
@@ -69,6 +78,32 @@ async function waitForCheck(client: GemlogClient): Promise<void> {
   await pollValue(() => Object.hasOwn(client, "getSnapshotCatalog")).toBe(
     false,
   );
+}
+
+/** Leaves unsaved edits in a tab that has not checked the wrong snapshot, and replaces that. */
+async function storeCheckpoint(prefix: string, deletionLength: number) {
+  const proxy = await FaultProxy.start(url);
+  onTestFinished(() => proxy.stop());
+  const tab = await browser.openTab();
+  onTestFinished(() => tab.close());
+  const options = { url: proxy.url, prefix };
+  await tab.evaluate(
+    async ({ options, deletionLength }) => {
+      const page = new gemlog.PageWorkspace(options);
+      Object.assign(page.client, {
+        getSnapshotCatalog: () => new Promise(() => undefined),
+      });
+      await new Promise((resolve) => page.provider.once("sync", resolve));
+      page.root.getText().delete(0, deletionLength);
+      page.appendText("!");
+      page.destroyProviders();
+      page.client.close();
+    },
+    { options, deletionLength },
+  );
+  await tab.reload();
+  await replaceWrongSnapshot(`${prefix}root`);
+  return { tab, proxy, options };
 }
 
 test("an edit from before the load does not append the snapshot's deletion", async () => {
@@ -98,29 +133,129 @@ test("a reconnect after the snapshot's replacement saves only the user's edits",
   await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
 });
 
+/** Returns a disconnected editor that has opened from a snapshot with `change`, and has not checked it. */
+async function openUnchecked(log: string, change: (doc: Y.Doc) => void) {
+  await storeWrongSnapshot(log, "one two", change);
+  const client = blockFirstCheck(openClient(url));
+  const editor = await loadEditor(client, log);
+  await waitForCheck(client);
+  editor.provider.disconnect();
+  return editor;
+}
+
+test.each([{ edit: "" }, { edit: "!" }])(
+  "a reconnect does not append the snapshot's insertion, with edit=$edit",
+  async ({ edit }) => {
+    const log = `insertion-${edit.length}`;
+    const { provider, text } = await openUnchecked(log, prependWord);
+    await replaceWrongSnapshot(log);
+    text.insert(text.length, edit);
+
+    provider.connect();
+
+    await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
+    expect((await loadDocument(log)).getText()).toBe(`one two${edit}`);
+  },
+);
+
+test("a reader of another document's snapshot appends none of it", async () => {
+  const { provider, saveText } = await loadDocument("foreign");
+  await saveText("one two!");
+  provider.destroy();
+  const other = new Y.Doc();
+  prependWord(other);
+  await putSnapshot(provider.client, "foreign", other);
+
+  await replaceWrongSnapshot("foreign");
+
+  expect((await loadDocument("foreign")).getText()).toBe("one two!");
+});
+
+test("an edit inside one insertion of the snapshot is saved with only that one", async () => {
+  const { provider, text } = await openUnchecked("adopted", (doc) => {
+    prependWord(doc);
+    doc.clientID++;
+    doc.getText().insert(doc.getText().length, " worse");
+  });
+  await replaceWrongSnapshot("adopted");
+  text.insert(1, "r");
+
+  provider.connect();
+
+  await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
+  const reader = await loadDocument("adopted");
+  expect(reader.getText()).toBe("brad one two");
+  expect(reader.errors).toEqual([]);
+});
+
+test("an edit that was saved before the check keeps the insertion that it depends on", async () => {
+  const { provider, text } = await openUnchecked("dependent", prependWord);
+  text.insert(1, "r");
+  blockFirstCheck(provider.client);
+  provider.connect();
+  await provider.flush();
+  provider.destroy();
+  const client = openClient(url);
+
+  await loadEditor(client, "dependent");
+
+  await pollValue(() => client.getLastEntryNumber("dependent")).toBe(3);
+  await (await loadDocument("dependent")).provider.compact();
+  expect((await loadDocument("dependent")).getText()).toBe("brad one two");
+});
+
+test("a key that only the snapshot sets does not delete a later value", async () => {
+  const { provider, doc, text } = await openUnchecked("map", (doc) => {
+    doc.clientID = 2 ** 32; // The highest id wins a conflict.
+    doc.getMap("settings").set("color", "bad");
+  });
+  await replaceWrongSnapshot("map");
+  const author = await loadDocument("map");
+  author.doc.getMap("settings").set("color", "red");
+  await author.provider.flush();
+  text.insert(text.length, "!");
+
+  provider.connect();
+
+  await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
+  expect(doc.getMap("settings").get("color")).toBe("bad");
+  const reader = await loadDocument("map");
+  expect(reader.getText()).toBe("one two!");
+  expect(reader.doc.getMap("settings").get("color")).toBe("red");
+});
+
+test.each([{ opensOffline: false }, { opensOffline: true }])(
+  "a checkpoint does not append the snapshot's insertion, with opensOffline=$opensOffline",
+  async ({ opensOffline }) => {
+    const prefix = `inserted-${opensOffline}/`;
+    await storeWrongSnapshot(`${prefix}root`, "one two", prependWord);
+    const { tab, proxy, options } = await storeCheckpoint(prefix, 0);
+    proxy.setOnline(!opensOffline);
+
+    const page = await tab.evaluateHandle(
+      (options) => new gemlog.PageWorkspace(options),
+      options,
+    );
+
+    const getState = () => page.evaluate((page) => page.getState());
+    await pollValue(getState).toMatchObject({
+      texts: { root: "bad one two!" },
+    });
+    proxy.setOnline(true);
+    await pollValue(getState).toMatchObject({
+      hasUnsavedChanges: false,
+      errorCode: "wrong-snapshot",
+    });
+    expect((await loadDocument(`${prefix}root`)).getText()).toBe("one two!");
+  },
+);
+
 test.each([{ opensOffline: false }, { opensOffline: true }])(
   "a checkpoint saves only the user's edits, with opensOffline=$opensOffline",
   async ({ opensOffline }) => {
     const prefix = `checkpoint-${opensOffline}/`;
     await storeWrongSnapshot(`${prefix}root`, "one two three");
-    const proxy = await FaultProxy.start(url);
-    onTestFinished(() => proxy.stop());
-    const tab = await browser.openTab();
-    onTestFinished(() => tab.close());
-    const options = { url: proxy.url, prefix };
-    await tab.evaluate(async (options) => {
-      const page = new gemlog.PageWorkspace(options);
-      Object.assign(page.client, {
-        getSnapshotCatalog: () => new Promise(() => undefined),
-      });
-      await new Promise((resolve) => page.provider.once("sync", resolve));
-      page.root.getText().delete(0, 4);
-      page.appendText("!");
-      page.destroyProviders();
-      page.client.close();
-    }, options);
-    await tab.reload();
-    await replaceWrongSnapshot(`${prefix}root`);
+    const { tab, proxy, options } = await storeCheckpoint(prefix, 4);
     proxy.setOnline(!opensOffline);
 
     const page = await tab.evaluateHandle(
@@ -155,7 +290,7 @@ async function forkTrimmedDocument(log: string): Promise<void> {
 
 test("a fork's snapshot that deletes an edit of a retained entry is replaced", async () => {
   await forkTrimmedDocument("fork");
-  await storeWrongSnapshot("fork", "two three", /* deletionIndex= */ 4);
+  await storeWrongSnapshot("fork", "two three", deleteWord(4));
 
   await replaceWrongSnapshot("fork");
 

@@ -29,8 +29,8 @@ export interface LogIdentity {
 export interface ChangeRecord extends LogIdentity {
   key: ChangeKey;
   update: Uint8Array;
-  /** An update with those deletions of `update` that come from an unchecked snapshot. */
-  unverifiedDeletions?: Uint8Array;
+  /** The encoded ranges of `update` that come from an unchecked snapshot. */
+  unverifiedContent?: Uint8Array;
   storedMillis: number;
   /** Whether a later page has found another cluster, so that only a server can tell if it applies. */
   isForeign?: boolean;

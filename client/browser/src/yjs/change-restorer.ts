@@ -128,7 +128,7 @@ export class ChangeRestorer {
     this.hasLoaded ||= isLoaded();
     const records = this.undecidedRecords;
     const needsLoad =
-      !isLoaded() && records?.some((record) => record.unverifiedDeletions);
+      !isLoaded() && records?.some((record) => record.unverifiedContent);
     const mayWait =
       (binding.createdAfter === undefined ||
         this.bootstrapId === undefined ||

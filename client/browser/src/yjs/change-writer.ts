@@ -10,7 +10,7 @@ import { backUpRecords, listBackups, removeBackups } from "./unload-backup.js";
 /** An update that is in the database, or about to be. */
 export interface StoredChange extends Pick<
   ChangeRecord,
-  "update" | "unverifiedDeletions"
+  "update" | "unverifiedContent"
 > {
   /** Absent until its first write. */
   key?: ChangeKey;
@@ -153,7 +153,7 @@ export class ChangeWriter {
       ...identity,
       key: change.key,
       update: change.update,
-      unverifiedDeletions: change.unverifiedDeletions,
+      unverifiedContent: change.unverifiedContent,
       storedMillis: Date.now(),
     };
   }

@@ -9,21 +9,34 @@ export interface ContentRanges {
   deletions: RangeSet;
 }
 
+export function createEmptyContent(): ContentRanges {
+  return { insertions: Y.createDeleteSet(), deletions: Y.createDeleteSet() };
+}
+
+/** Leaves `target` unsorted. */
+export function addRange(
+  target: RangeSet,
+  client: number,
+  clock: number,
+  len: number,
+): void {
+  const ranges = target.clients.get(client) ?? [];
+  target.clients.set(client, ranges);
+  ranges.push({ clock, len });
+}
+
 /** Takes time in proportion to the document's size. */
 export function getContentRanges({ store }: Y.Doc): ContentRanges {
   const insertions = Y.createDeleteSet();
-  const addRange = (client: number, clock: number, len: number) => {
-    const ranges = insertions.clients.get(client) ?? [];
-    insertions.clients.set(client, ranges);
-    ranges.push({ clock, len });
-  };
   for (const client of store.clients.keys()) {
-    addRange(client, 0, Y.getState(store, client));
+    addRange(insertions, client, 0, Y.getState(store, client));
   }
   if (store.pendingStructs) {
     Y.decodeUpdateV2(store.pendingStructs.update)
       .structs.filter((struct) => !(struct instanceof Y.Skip))
-      .forEach(({ id, length }) => addRange(id.client, id.clock, length));
+      .forEach(({ id, length }) =>
+        addRange(insertions, id.client, id.clock, length),
+      );
   }
   const deletions = Y.createDeleteSetFromStructStore(store);
   return {
@@ -65,6 +78,21 @@ export function subtractRanges(ranges: RangeSet, removed: RangeSet): RangeSet {
     }
   }
   return result;
+}
+
+/** The ranges of each client in `right` must be sorted and disjoint. */
+export function intersectRanges(left: RangeSet, right: RangeSet): RangeSet {
+  return subtractRanges(left, subtractRanges(left, right));
+}
+
+export function subtractContent(
+  content: ContentRanges,
+  removed: ContentRanges,
+): ContentRanges {
+  return {
+    insertions: subtractRanges(content.insertions, removed.insertions),
+    deletions: subtractRanges(content.deletions, removed.deletions),
+  };
 }
 
 export function includesContent(

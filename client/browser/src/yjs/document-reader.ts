@@ -132,7 +132,7 @@ export function createUnprovedSurplusError(
 ): Error {
   return new RejectedError(
     "incomplete",
-    `the snapshot at entryNumber=${entryNumber} of log=${log} has content that its lowest snapshot and its entries lack`,
+    `${entryNumber === undefined ? "an earlier snapshot" : `the snapshot at entryNumber=${entryNumber}`} of log=${log} has content that its lowest snapshot and its entries lack`,
   );
 }
 

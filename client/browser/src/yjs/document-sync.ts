@@ -17,7 +17,7 @@ import {
 import { encodeState } from "./snapshot-format.js";
 import { SnapshotPublisher } from "./snapshot-publisher.js";
 import { StartCheck } from "./start-check.js";
-import { getUnverifiedDeletions } from "./unverified-deletions.js";
+import { getUnverifiedContent } from "./unverified-content.js";
 import {
   applyState,
   applyUpdates,
@@ -218,8 +218,8 @@ export class DocumentSync {
     if (snapshot) {
       this.bindLog(snapshot);
       if (start.trust === "unchecked") {
-        getUnverifiedDeletions(context.binding).addRanges(
-          start.stored.getRanges().deletions,
+        getUnverifiedContent(context.binding).addRanges(
+          start.stored.getRanges(),
           context.doc,
         );
       }
@@ -244,10 +244,16 @@ export class DocumentSync {
   }
 
   private runTransaction(action: () => void): void {
-    const { doc, origin, onError } = this.context;
+    const { doc, origin, binding, onError } = this.context;
+    const unverified = getUnverifiedContent(binding);
     this.hadPendingDeletions = doc.store.pendingDs !== null;
     try {
-      Y.transact(doc, action, origin, /* local= */ false);
+      Y.transact(
+        doc,
+        (transaction) => unverified.trackDerivedDeletions(transaction, action),
+        origin,
+        /* local= */ false,
+      );
     } catch (observerError) {
       onError(toError(observerError));
     }

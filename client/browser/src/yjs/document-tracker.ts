@@ -7,7 +7,7 @@ import {
   disableFormattingCleanup,
 } from "./document-hooks.js";
 import { RemovedDocument, type Destination } from "./removed-document.js";
-import { getUnverifiedDeletions } from "./unverified-deletions.js";
+import { getUnverifiedContent } from "./unverified-content.js";
 import type { QueuedUpdate } from "./update-queue.js";
 
 export interface TrackedProvider {
@@ -337,8 +337,8 @@ export class DocumentTracker {
     if (retained.destination) {
       const { log, binding, source } = retained.destination;
       this.source.bootstrapId ??= source.bootstrapId;
-      getUnverifiedDeletions(this.bindLog(log, binding.createdAfter)).addRanges(
-        getUnverifiedDeletions(binding).ranges,
+      getUnverifiedContent(this.bindLog(log, binding.createdAfter)).addRanges(
+        getUnverifiedContent(binding).ranges,
         this.doc,
       );
     }

@@ -5,12 +5,20 @@ import { addAbortListener } from "../timing.js";
 import { ChangeDatabase, type ChangeRecord } from "./change-database.js";
 import { ChangeRestorer, type RestorerContext } from "./change-restorer.js";
 import { ChangeWriter, type StoredChange } from "./change-writer.js";
-import { isIntegrated } from "./content-ranges.js";
+import {
+  createEmptyContent,
+  getContentRanges,
+  includesRanges,
+  isIntegrated,
+  subtractRanges,
+  type RangeSet,
+} from "./content-ranges.js";
 import type { Context } from "./context.js";
 import {
-  getUnverifiedDeletions,
-  omitDeletions,
-} from "./unverified-deletions.js";
+  decodeContentRanges,
+  getUnverifiedContent,
+  omitContent,
+} from "./unverified-content.js";
 
 /** After this long without a save, the document is stored too, so that it opens without a server. */
 const CHECKPOINT_DELAY_MILLIS = 1000;
@@ -152,25 +160,34 @@ export class LocalStore {
   }
 
   private createChange(update: Uint8Array): StoredChange {
-    const unverified = getUnverifiedDeletions(this.context.binding);
-    return { update, unverifiedDeletions: unverified.findInUpdate(update) };
+    const unverified = getUnverifiedContent(this.context.binding);
+    return { update, unverifiedContent: unverified.findInUpdate(update) };
   }
 
-  /** Returns the update to apply. Before the load, the document needs its unverified deletions for display. */
-  private prepareUpdate({
-    update,
-    unverifiedDeletions,
-  }: StoredChange): Uint8Array {
+  /**
+   * Returns the update to apply, and the deletions in it that are edits. Before the load, the document needs
+   * its unverified content for display. Later records may depend on its unverified insertions.
+   */
+  private prepareUpdate({ update, unverifiedContent }: StoredChange) {
     const { doc, binding, isLoaded } = this.context;
-    Y.decodeUpdate(update); // Yjs would apply the start of a corrupt one.
-    if (unverifiedDeletions) {
-      const { ds } = Y.decodeUpdate(unverifiedDeletions);
-      if (isLoaded()) {
-        return omitDeletions(update, ds);
-      }
-      getUnverifiedDeletions(binding).addRanges(ds, doc);
+    const { ds } = Y.decodeUpdate(update); // Yjs would apply the start of a corrupt one.
+    if (!unverifiedContent) {
+      return { update, editedRanges: ds };
     }
-    return update;
+    const ranges = decodeContentRanges(unverifiedContent);
+    const { insertions, deletions } = ranges;
+    const editedRanges = subtractRanges(ds, deletions);
+    if (
+      isLoaded() &&
+      includesRanges(getContentRanges(doc).insertions, insertions)
+    ) {
+      return {
+        update: omitContent(update, { ...createEmptyContent(), deletions }),
+        editedRanges,
+      };
+    }
+    getUnverifiedContent(binding).addRanges(ranges, doc);
+    return { update, editedRanges };
   }
 
   private listChanges(): StoredChange[] {
@@ -196,18 +213,30 @@ export class LocalStore {
   }
 
   private applyRecord(record: ChangeRecord): void {
-    const { doc, progress, isLoaded, onPendingUpdate, onError } = this.context;
+    const { doc, binding, progress, isLoaded, onPendingUpdate, onError } =
+      this.context;
     if (this.controller.signal.aborted) {
       return; // An observer has destroyed the provider.
     }
     let update: Uint8Array;
+    let editedRanges: RangeSet;
     try {
-      update = this.prepareUpdate(record);
+      ({ update, editedRanges } = this.prepareUpdate(record));
     } catch (error) {
       return onError(toError(error));
     }
     try {
-      Y.applyUpdate(doc, update, this);
+      Y.transact(
+        doc,
+        (transaction) =>
+          getUnverifiedContent(binding).trackDerivedDeletions(
+            transaction,
+            () => Y.applyUpdate(doc, update),
+            editedRanges,
+          ),
+        this,
+        /* local= */ false,
+      );
     } catch (observerError) {
       onError(toError(observerError));
     }

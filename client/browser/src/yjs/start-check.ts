@@ -17,9 +17,9 @@ import { RestartError, type ReadStart } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
 import { StoredDocument } from "./stored-document.js";
 import {
-  getUnverifiedDeletions,
-  type UnverifiedDeletions,
-} from "./unverified-deletions.js";
+  getUnverifiedContent,
+  type UnverifiedContent,
+} from "./unverified-content.js";
 
 /**
  * Compares a document that was opened from an `unchecked` start with the entries which that start
@@ -27,6 +27,8 @@ import {
  */
 export class StartCheck {
   private started = false;
+  /** Whether a task compares the unverified content with the log. */
+  private verifying = false;
   private onPage?: () => void;
 
   /** `onRestart` must stop the read, and load the document again from a trusted start. */
@@ -39,40 +41,78 @@ export class StartCheck {
   /** Follows each page once the document is loaded. */
   recordPage(): void {
     const { trust, stored } = this.start;
-    if (!this.started && stored.baseEntryNumber !== undefined) {
-      this.started = true;
-      if (trust === "unchecked") {
+    if (stored.baseEntryNumber !== undefined) {
+      if (!this.started && trust === "unchecked") {
         void this.checkRepeatedly();
-      } else if (!this.unverified.isEmpty()) {
-        this.unverified.removeRanges(stored.getRanges().deletions);
-        if (trust === "proved") {
-          void this.endIfDeletionsRemain();
-        }
+      } else if (!this.started || trust === "proved") {
+        // A record from IndexedDB may add unverified content at any time.
+        void this.verifyContent(/* isProof= */ trust === "proved");
       }
+      this.started = true;
     }
     this.onPage?.();
   }
 
-  private get unverified(): UnverifiedDeletions {
-    return getUnverifiedDeletions(this.context.binding);
+  private get unverified(): UnverifiedContent {
+    return getUnverifiedContent(this.context.binding);
   }
 
-  /** Yjs cannot undo the deletions of a snapshot that has been replaced since. The unsaved edits go first. */
-  private async endIfDeletionsRemain(): Promise<void> {
-    const { log, progress, signal, onFinalError } = this.context;
-    const hasWrongDeletions = () =>
-      !signal.aborted &&
-      !this.unverified.isEmpty() &&
-      !this.start.stored.hasDeletions(this.unverified.ranges);
-    if (hasWrongDeletions()) {
-      while (progress.hasUnsavedChanges() && !signal.aborted) {
-        await progress.waitUntilSaved().catch(() => undefined); // A rejection aborts `signal`.
-      }
-      if (hasWrongDeletions()) {
+  /** Yjs cannot undo the changes of a snapshot that has been replaced since. The unsaved edits go first. */
+  private async verifyContent(isProof: boolean): Promise<void> {
+    const { log, signal, onError, onFinalError } = this.context;
+    if (this.verifying || !this.hasUnverifiedContent()) {
+      return;
+    }
+    this.verifying = true;
+    await this.waitForOwnEntries();
+    const entryNumber = this.unverified.wrongSnapshotEntryNumber;
+    this.unverified.wrongSnapshotEntryNumber = undefined;
+    if (isProof && entryNumber !== undefined && this.hasUnverifiedContent()) {
+      await this.replaceSnapshot(this.start, entryNumber);
+      await this.waitForOwnEntries();
+    }
+    this.verifying = false;
+    if (!signal.aborted && this.hasUnverifiedContent()) {
+      if (isProof) {
         onFinalError(
           createWrongSnapshotError(`an earlier snapshot of log=${log}`),
         );
+      } else {
+        onError(createUnprovedSurplusError(log, entryNumber));
       }
+    }
+  }
+
+  /** Takes time in proportion to the document's size, if it has any. */
+  private hasUnverifiedContent(): boolean {
+    if (!this.unverified.isEmpty()) {
+      this.unverified.removeRanges(this.start.stored.getRanges());
+    }
+    return !this.unverified.isEmpty();
+  }
+
+  /** Waits until the document's edits are saved, and its read has reached the log's end after that. */
+  private async waitForOwnEntries(): Promise<void> {
+    const { client, log, binding, progress, signal } = this.context;
+    while (!signal.aborted) {
+      try {
+        await progress.waitUntilSaved();
+        const { version } = progress;
+        await this.waitForEntry(
+          await client.getLastEntryNumber(log, { ...binding, signal }),
+        );
+        if (version === progress.version && !progress.hasUnsavedChanges()) {
+          return;
+        }
+      } catch {
+        await sleep(RETRY_DELAY_MILLIS, signal);
+      }
+    }
+  }
+
+  private async waitForEntry(entryNumber: number): Promise<void> {
+    while (this.start.stored.nextEntryNumber <= entryNumber) {
+      await new Promise<void>((resolve) => (this.onPage = resolve));
     }
   }
 
@@ -96,12 +136,10 @@ export class StartCheck {
       ...context,
       onError: () => undefined,
     });
-    while (stored.nextEntryNumber < trusted.stored.nextEntryNumber) {
-      await new Promise<void>((resolve) => (this.onPage = resolve));
-    }
+    await this.waitForEntry(trusted.stored.nextEntryNumber - 1);
     context.signal.throwIfAborted();
     const trustedRanges = trusted.stored.getRanges();
-    this.unverified.removeRanges(trustedRanges.deletions);
+    this.unverified.removeRanges(trustedRanges);
     const hasMore =
       !trusted.stored.formatError && !includesContent(trustedRanges, ranges);
     const hasSurplus =
@@ -112,7 +150,7 @@ export class StartCheck {
       );
     }
     if (hasSurplus && !trusted.stored.hasNewGap()) {
-      await this.replaceSnapshot(trusted).catch(() => undefined); // A viewer cannot.
+      await this.replaceSnapshot(trusted, start.snapshot?.entryNumber);
       context.onFinalError(
         createWrongSnapshotError(
           `the snapshot at entryNumber=${start.snapshot?.entryNumber} of log=${context.log}`,
@@ -122,29 +160,37 @@ export class StartCheck {
       hasSurplus ||
       !includesContent(stored.getRanges(), trustedRanges)
     ) {
-      // Later entries may depend on the surplus, whose insertions the next load appends.
+      // The next load appends the insertions of the surplus that later entries depend on.
+      this.unverified.wrongSnapshotEntryNumber = hasMore
+        ? start.snapshot?.entryNumber
+        : undefined;
       this.onRestart(new RestartError());
     } else {
       start.trust = trusted.trust;
       context.onStateChange();
-      await this.endIfDeletionsRemain();
+      if (!hasMore) {
+        await this.verifyContent(/* isProof= */ true);
+      }
     }
   }
 
   /** Only a snapshot at a higher position replaces another, so it may need an entry without content. */
-  private async replaceSnapshot({ stored }: ReadStart): Promise<void> {
+  private async replaceSnapshot(
+    { stored }: ReadStart,
+    entryNumber?: number,
+  ): Promise<void> {
     const { client, log, binding, signal } = this.context;
     const options = { ...binding, signal };
     let at = stored.nextEntryNumber - 1;
-    if (at === this.start.snapshot?.entryNumber) {
-      await client.appendIf(log, at++, EMPTY_ENTRY, options);
+    const state = stored.getState();
+    try {
+      if (at === entryNumber) {
+        await client.appendIf(log, at++, EMPTY_ENTRY, options);
+      }
+      await client.putSnapshot(log, at, await encodeState(state), options);
+    } catch {
+      // A viewer cannot replace it.
     }
-    await client.putSnapshot(
-      log,
-      at,
-      await encodeState(stored.getState()),
-      options,
-    );
   }
 }
 

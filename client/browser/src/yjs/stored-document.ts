@@ -6,9 +6,8 @@ import {
   getContentRanges,
   includesContent,
   includesRanges,
-  subtractRanges,
+  subtractContent,
   type ContentRanges,
-  type RangeSet,
 } from "./content-ranges.js";
 import {
   decodeEntry,
@@ -163,22 +162,26 @@ export class StoredDocument {
   }
 
   /** Includes the updates of `local` that wait for a predecessor. */
-  hasDocument(local: Y.Doc, ignoredDeletions: RangeSet): boolean {
-    const { insertions, deletions } = getContentRanges(local);
-    return includesContent(this.getRanges(), {
-      insertions,
-      deletions: subtractRanges(deletions, ignoredDeletions),
-    });
+  hasDocument(local: Y.Doc, ignored: ContentRanges): boolean {
+    return includesContent(
+      this.getRanges(),
+      subtractContent(getContentRanges(local), ignored),
+    );
   }
 
   /** Returns an update with what `local` has and the log lacks, if there is anything. */
   findMissingUpdate(
     local: Y.Doc,
-    ignoredDeletions: RangeSet,
+    ignored: ContentRanges,
   ): Uint8Array | undefined {
-    return this.hasDocument(local, ignoredDeletions)
+    return this.hasDocument(local, ignored)
       ? undefined
-      : Y.encodeStateAsUpdate(local, Y.encodeStateVector(this.doc));
+      : this.encodeDifference(local);
+  }
+
+  /** Returns an update with the insertions of `local` that the log lacks, and with all of its deletions. */
+  encodeDifference(local: Y.Doc): Uint8Array {
+    return Y.encodeStateAsUpdate(local, Y.encodeStateVector(this.doc));
   }
 
   omitStoredInsertions(update: Uint8Array): Uint8Array {
@@ -189,14 +192,14 @@ export class StoredDocument {
   isCompletedBy(
     updates: UpdateItem[],
     local: Y.Doc,
-    ignoredDeletions: RangeSet,
+    ignored: ContentRanges,
   ): boolean {
     const copy = new StoredDocument(this.gcOptions);
     copy.applyInGroups([
       { update: Y.encodeStateAsUpdate(this.doc) },
       ...updates,
     ]);
-    return copy.hasDocument(local, ignoredDeletions);
+    return copy.hasDocument(local, ignored);
   }
 
   private hasClock(client: number, clock: number): boolean {

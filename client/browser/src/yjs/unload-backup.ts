@@ -15,8 +15,8 @@ export function backUpRecords(records: ChangeRecord[]): void {
   let remainingBytes = MAX_BACKUP_BYTES;
   accessStorage((storage) => {
     for (const record of records) {
-      const { update, unverifiedDeletions } = record;
-      const sizeBytes = update.length + (unverifiedDeletions?.length ?? 0);
+      const { update, unverifiedContent } = record;
+      const sizeBytes = update.length + (unverifiedContent?.length ?? 0);
       if (sizeBytes <= remainingBytes) {
         remainingBytes -= sizeBytes;
         storage.setItem(
@@ -24,8 +24,7 @@ export function backUpRecords(records: ChangeRecord[]): void {
           JSON.stringify({
             ...record,
             update: toBase64(update),
-            unverifiedDeletions:
-              unverifiedDeletions && toBase64(unverifiedDeletions),
+            unverifiedContent: unverifiedContent && toBase64(unverifiedContent),
           }),
         );
       }
@@ -43,13 +42,13 @@ export function listBackups(log?: string): ChangeRecord[] {
       .map((name) => {
         const item = JSON.parse(storage.getItem(name)!) as Omit<
           ChangeRecord,
-          "update" | "unverifiedDeletions"
-        > & { update: string; unverifiedDeletions?: string };
+          "update" | "unverifiedContent"
+        > & { update: string; unverifiedContent?: string };
         return {
           ...item,
           update: fromBase64(item.update),
-          unverifiedDeletions: item.unverifiedDeletions
-            ? fromBase64(item.unverifiedDeletions)
+          unverifiedContent: item.unverifiedContent
+            ? fromBase64(item.unverifiedContent)
             : undefined,
         };
       }),

@@ -2,17 +2,14 @@ import { hasCode, toError, TrimmedError } from "../errors.js";
 import { MAX_BODY_BYTES } from "../http-api.js";
 import { sleep } from "../timing.js";
 import type { Entry } from "../types.js";
-import type { RangeSet } from "./content-ranges.js";
+import type { ContentRanges } from "./content-ranges.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { omitDeletedContent } from "./deleted-content.js";
 import { tryAdvanceBase } from "./document-reader.js";
 import { encodeEntry } from "./entry-format.js";
 import { splitUpdate } from "./split-update.js";
 import type { StoredDocument } from "./stored-document.js";
-import {
-  getUnverifiedDeletions,
-  omitDeletions,
-} from "./unverified-deletions.js";
+import { getUnverifiedContent, omitContent } from "./unverified-content.js";
 import type { QueuedUpdate, UpdateQueue } from "./update-queue.js";
 
 const MAX_BATCH_BYTES = 256 << 10;
@@ -40,6 +37,7 @@ export class UpdateSender {
     private readonly queue: UpdateQueue,
     private readonly onGap: (error: Error) => void,
   ) {
+    this.adoptDependencies();
     queue.updates = this.compareDocuments();
     this.scheduleSend(); // A snapshot that the load has made due is queued first.
   }
@@ -66,7 +64,7 @@ export class UpdateSender {
   private async sendUpdates(): Promise<void> {
     this.running = true;
     while (!this.context.signal.aborted) {
-      if (this.isContentRefused()) {
+      if (this.adoptDependencies() || this.isContentRefused()) {
         // A comparison omits oversized content once the user has deleted it.
         this.queue.updates = this.compareDocuments();
       }
@@ -83,10 +81,7 @@ export class UpdateSender {
 
   private compareDocuments(): QueuedUpdate[] {
     const { doc, progress } = this.context;
-    const update = this.stored.findMissingUpdate(
-      doc,
-      this.getOmittedDeletions(),
-    );
+    const update = this.stored.findMissingUpdate(doc, this.getOmittedRanges());
     if (!update) {
       progress.recordSave(progress.version);
       return [];
@@ -131,13 +126,20 @@ export class UpdateSender {
       update: shrinkUpdate(update),
       isAtomic,
     }));
-    return this.stored.isCompletedBy(queued, doc, this.getOmittedDeletions())
+    return this.stored.isCompletedBy(queued, doc, this.getOmittedRanges())
       ? queued
       : whole;
   }
 
-  private getOmittedDeletions(): RangeSet {
-    return getUnverifiedDeletions(this.context.binding).ranges;
+  private getOmittedRanges(): ContentRanges {
+    return getUnverifiedContent(this.context.binding).getOmittedRanges(
+      this.stored,
+    );
+  }
+
+  private adoptDependencies(): boolean {
+    const { binding, doc } = this.context;
+    return getUnverifiedContent(binding).adoptDependencies(doc, this.stored);
   }
 
   private isContentRefused(): boolean {
@@ -150,10 +152,9 @@ export class UpdateSender {
     const { updates, version } = selectBatch(queue);
     try {
       let firstEntryNumber = 1;
+      const omitted = this.getOmittedRanges();
       const data = encodeEntry(
-        updates.map((update) =>
-          omitDeletions(update, this.getOmittedDeletions()),
-        ),
+        updates.map((update) => omitContent(update, omitted)),
       );
       const range = await client.append(log, data, {
         ...binding,
@@ -176,7 +177,7 @@ export class UpdateSender {
       }
       if (
         hasCode(error, "forbidden") &&
-        this.stored.hasDocument(this.context.doc, this.getOmittedDeletions())
+        this.stored.hasDocument(this.context.doc, this.getOmittedRanges())
       ) {
         queue.length = 0;
         progress.recordSave(progress.version);

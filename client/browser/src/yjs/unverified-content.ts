@@ -1,0 +1,181 @@
+import * as decoding from "lib0/decoding";
+import * as encoding from "lib0/encoding";
+import * as Y from "yjs";
+import {
+  addRange,
+  createEmptyContent,
+  getContentRanges,
+  intersectRanges,
+  subtractContent,
+  subtractRanges,
+  type ContentRanges,
+  type RangeSet,
+} from "./content-ranges.js";
+import type { LogBinding } from "./context.js";
+import { encodeStructs } from "./split-update.js";
+import type { StoredDocument } from "./stored-document.js";
+
+const contentByBinding = new WeakMap<LogBinding, UnverifiedContent>();
+
+/** Like `binding`, the result outlasts the document's provider. */
+export function getUnverifiedContent(binding: LogBinding): UnverifiedContent {
+  const content = contentByBinding.get(binding) ?? new UnverifiedContent();
+  contentByBinding.set(binding, content);
+  return content;
+}
+
+/**
+ * The changes that a document has from an editor's snapshot, and that no trusted read has shown yet. The
+ * log has them already, or they are wrong, so only insertions that another change depends on are
+ * appended. See journal/yjs-unverified-deletions.md and journal/yjs-unverified-insertions.md.
+ */
+export class UnverifiedContent {
+  ranges = createEmptyContent();
+  /** The position of a snapshot with changes that are in no entry, which is yet to be replaced. */
+  wrongSnapshotEntryNumber?: number;
+
+  isEmpty(): boolean {
+    const { insertions, deletions } = this.ranges;
+    return insertions.clients.size + deletions.clients.size === 0;
+  }
+
+  /** Must precede the application of `ranges` to `doc`, whose earlier changes may be unsaved edits. */
+  addRanges(ranges: ContentRanges, doc: Y.Doc): void {
+    const added = subtractContent(ranges, getContentRanges(doc));
+    this.ranges = {
+      insertions: Y.mergeDeleteSets([this.ranges.insertions, added.insertions]),
+      deletions: Y.mergeDeleteSets([this.ranges.deletions, added.deletions]),
+    };
+  }
+
+  /**
+   * Runs `applyUpdates` in `transaction`, and adds what that deletes beyond `editedRanges`. An unverified
+   * insertion deletes any value that loses a conflict with it.
+   */
+  trackDerivedDeletions(
+    transaction: Y.Transaction,
+    applyUpdates: () => void,
+    editedRanges: RangeSet = Y.createDeleteSet(),
+  ): void {
+    // Deletions that have waited for their content may be unsaved edits.
+    const hadPendingDeletions = transaction.doc.store.pendingDs !== null;
+    applyUpdates();
+    if (this.ranges.insertions.clients.size > 0 && !hadPendingDeletions) {
+      this.ranges.deletions = Y.mergeDeleteSets([
+        this.ranges.deletions,
+        subtractRanges(transaction.deleteSet, editedRanges),
+      ]);
+    }
+  }
+
+  removeRanges(verified: ContentRanges): void {
+    this.ranges = subtractContent(this.ranges, verified);
+  }
+
+  /** Encodes the ranges that `update` has, if there are any. */
+  findInUpdate(update: Uint8Array): Uint8Array | undefined {
+    if (this.isEmpty()) {
+      return undefined;
+    }
+    const { structs, ds } = Y.decodeUpdate(update);
+    const found = [
+      intersectRanges(getStructRanges(structs), this.ranges.insertions),
+      intersectRanges(ds, this.ranges.deletions),
+    ];
+    return found.some(({ clients }) => clients.size > 0)
+      ? encoding.encode((encoder) =>
+          found.forEach((ranges) =>
+            encoding.writeVarUint8Array(encoder, encodeStructs([], ranges)),
+          ),
+        )
+      : undefined;
+  }
+
+  /** Returns the changes that must not be appended to `stored`. Must follow {@link adoptDependencies}. */
+  getOmittedRanges(stored: StoredDocument): ContentRanges {
+    const clients = [...this.ranges.insertions.clients].filter(
+      ([client, ranges]) =>
+        ranges.some(({ clock, len }) => clock + len > stored.getClock(client)),
+    );
+    return {
+      insertions: { clients: new Map(clients) },
+      deletions: this.ranges.deletions,
+    };
+  }
+
+  /**
+   * Removes the insertions that `stored` lacks, and that a change of `doc` depends on: without them, that
+   * change would stay hidden. Returns whether there were any. Yjs integrates the insertions of a client in
+   * order, so it treats them as one.
+   */
+  adoptDependencies(doc: Y.Doc, stored: StoredDocument): boolean {
+    if (this.getOmittedRanges(stored).insertions.clients.size === 0) {
+      return false;
+    }
+    const surplus = subtractContent(this.ranges, stored.getRanges()).insertions;
+    const { structs, ds } = Y.decodeUpdate(stored.encodeDifference(doc));
+    const edits = [
+      subtractRanges(getStructRanges(structs), surplus),
+      intersectRanges(subtractRanges(ds, this.ranges.deletions), surplus),
+    ];
+    const requiredClients = new Set(
+      edits.flatMap(({ clients }) => [...clients.keys()]),
+    );
+    const referencedClients = new Map<number, Set<number>>();
+    for (const struct of structs) {
+      const referenced = referencedClients.get(struct.id.client) ?? new Set();
+      referencedClients.set(struct.id.client, referenced);
+      listReferences(struct)
+        .filter(({ client, clock }) => clock >= stored.getClock(client))
+        .forEach(({ client }) => referenced.add(client));
+    }
+    // The iteration includes the clients that it adds.
+    for (const client of requiredClients) {
+      referencedClients.get(client)?.forEach((id) => requiredClients.add(id));
+    }
+    return [...requiredClients]
+      .map((client) => this.ranges.insertions.clients.delete(client))
+      .some(Boolean);
+  }
+}
+
+type Struct = ReturnType<typeof Y.decodeUpdate>["structs"][number];
+
+function listReferences(struct: Struct): Y.ID[] {
+  return struct instanceof Y.Item
+    ? [struct.origin, struct.rightOrigin, struct.parent].filter(
+        (reference) => reference instanceof Y.ID,
+      )
+    : [];
+}
+
+function getStructRanges(structs: Struct[]): RangeSet {
+  const ranges = Y.createDeleteSet();
+  structs
+    .filter((struct) => !(struct instanceof Y.Skip))
+    .forEach(({ id, length }) => addRange(ranges, id.client, id.clock, length));
+  return Y.mergeDeleteSets([ranges]);
+}
+
+/** Decodes the result of {@link UnverifiedContent.findInUpdate}. */
+export function decodeContentRanges(encoded: Uint8Array): ContentRanges {
+  const decoder = decoding.createDecoder(encoded);
+  const readRanges = () =>
+    Y.decodeUpdate(decoding.readVarUint8Array(decoder)).ds;
+  return { insertions: readRanges(), deletions: readRanges() };
+}
+
+/** Omits `deletions`, and all insertions of each client in `insertions`. */
+export function omitContent(
+  update: Uint8Array,
+  { insertions, deletions }: ContentRanges,
+): Uint8Array {
+  if (insertions.clients.size + deletions.clients.size === 0) {
+    return update;
+  }
+  const { structs, ds } = Y.decodeUpdate(update);
+  return encodeStructs(
+    structs.filter(({ id }) => !insertions.clients.has(id.client)),
+    subtractRanges(ds, deletions),
+  );
+}

@@ -1,0 +1,18 @@
+# A wrong snapshot's insertion was appended
+
+- **Found by:** a developer (a model), by reading, while fixing [its deletions](yjs-unverified-deletions.md).
+- **Symptom:** An editor opened from a snapshot with text that no entry had, and reconnected or reloaded after another had replaced that snapshot. It appended the text, even without an edit of its own, and was `saved`. A key of a `Y.Map` could replace a saved value.
+- **Cause:** The sender appends the difference between the document and the log, and took every insertion in it for an edit.
+- **Fix:** `UnverifiedContent` has the snapshot's insertions too, in memory and in IndexedDB. The sender omits those of each Yjs client that no other change depends on, through its neighbors, its parent, a deletion or a later clock. It also omits what such an insertion deletes in a conflict. The provider then ends with `wrong-snapshot`, once its own entries have come back.
+- **What must be appended:** An edit names its neighbors, and may be saved before the check ends. If a neighbor is such an insertion, the edit stays hidden until the log has that id. The options:
+
+  | Option | Verdict |
+  |---|---|
+  | Omit it | Loses a saved edit |
+  | Append it as deleted content | A likely source of such a snapshot is an application that stores its own document with unsaved edits. This would destroy those when they arrive. |
+  | Save nothing until the check ends | Delays saves by [seconds](yjs-whole-documents.md#cost), and still leaves an edit that cannot be saved |
+  | **Append it** | Chosen. The user saw it and edited it, and the snapshot's author could have appended it. |
+
+- **Wrong guess:** Omitting the insertions seemed enough. But a wrong key of a `Y.Map` deletes a later concurrent value in the editor's document, and that deletion is in no snapshot, so the difference would have had it.
+- **Cost:** Until the check ends, each append tests one clock for each Yjs client of the snapshot. Only a document with such insertions compares its whole content for each append. Not timed.
+- **Test:** `yjs-wrong-snapshots.test.ts`. Six of its new cases failed before.
