@@ -12,25 +12,44 @@ After their reboot, the controllers wait for the view of each server that could 
 
 | Rule | Verdict |
 |---|---|
-| Any lost view needs `admin reopen`, as after a forced recovery | Safe, but a power cut that costs one of three disks would block every shard of that server. |
 | Keep the shard frozen until the disk returns | The server could not register, and the operator's commands need a fence. |
-| **Two lost views, or one of two** | Chosen. Every copy of a commit has stored its configuration, so one lost view among three hides only what that server committed as the only member. |
+| Two lost views, or one of two, need `admin reopen` | Built first, so that a power cut that costs one of three disks needed no operator. It reused numbers in the two cases below. |
+| One lost view makes the shard await all servers, and nothing more | Covers the late servers, but not a server that had continued alone, nor one that the old log does not know. |
+| Never continue alone unless a second data server has stored that | Ends the promise that one server and the controllers accept appends. |
+| **One lost view awaits all servers, and then the disk or `admin reopen`** | Chosen |
 
-A view is lost if its disk is new, damaged, from an earlier incarnation or [a restored copy](restore-without-a-reboot.md), or if a member or witness is declared lost. When the shard's last awaited view has arrived, `RebootRules` fences it above every version that may be lost, with `mayBeSuperseded`.
+A view is lost if its disk is new, damaged, from an earlier incarnation or [a restored copy](restore-without-a-reboot.md), or if its server is declared lost.
+
+## Why one lost view needs an operator
+
+A tester of the first rule (a model) found two more histories.
+
+1. Both backups lose power, and the primary continues alone. Its disk is lost, and the controllers return with copies from the instant at which the backups stopped.
+2. The same with five servers, where the primary had gained two new members, which start late.
+
+Every surviving byte of the first history equals that after a power cut at that instant which costs the primary's disk. No rule can continue in one and wait in the other, so the shard waits in both. Only the operator knows whether the controllers' disks were restored.
+
+In the second, the late servers have the entries. A fence above all lost versions would have made them discard those, so `LostViewRules` first keeps the shard frozen until every server has shown its view, and adopts the latest. Then it fences the shard with `mayBeSuperseded`, if a server of that configuration has lost its view.
+
+## Disks that return
+
+With one lost view enough, every start before a volume is mounted would need `admin reopen`. A registration therefore carries the index of the disk's stored view. If that disk is the intact one whose view was lost, and the index is not above that of the reboot, it has acted on no lost decision. Once no view is lost, the fence loses its flag. A later view, or another reboot of the controllers while the server has its substitute disk, leaves the decision to the operator.
+
+## The same mistake elsewhere
+
+- **A floor.** A sole member showed its view to rolled-back controllers, and lost its disk before it had recorded its floor again. A former member reached the old floor, and reopened the shard. The model had always required the sole member's response, but the code excused a lost one. `CompletenessProof.hasLostFloor` now asks for a confirmation.
+- **A second reboot** cleared a server's lost view when it showed its new disk. By reading.
+- **A forced recovery** during the wait forgot the lost views. By reading.
 
 ## Wrong guesses
 
 - A stored view with incarnation 0 seemed to mean an empty disk. An intact disk of 0.1.0 reports that too, so the server now says whether its disk was replaced.
-- Declaring a sole member's two former holders lost also blocked it, which an existing scenario caught. The operator has already given those up.
-- The simulation's `ConfirmationAudit` knew only a forced recovery as the reason for that flag, and failed in over 20 of 250 seeds. It now also accepts it after a reboot of several controllers with that many really lost disks.
+- Declaring a sole member's former holders lost seemed to need no confirmation. But one of them may have replaced it at its floor.
+- The simulation's `ConfirmationAudit` knew only a forced recovery as the reason for that flag, and failed in over 20 of 250 seeds. It now also accepts it after a reboot of several controllers with a really lost disk.
 - Seed 920220 fenced a shard again during its salvage. A shard that already involves an operator now stays as it is.
 
-## Cost and limit
+## Cost
 
-The shard needs `admin reopen` also if the right disks return later, as after a power cut and a start with unmounted volumes. `StoredView` and each server's record gain a flag.
+After a reboot of several controllers, the shards of one lost disk need `admin reopen --all`, also after `declare-lost`, and any other stopped server blocks them until it starts or is declared lost. Crashes, and reboots of servers or of one controller at a time, cause no such wait. Six scenarios that expected service there now run the advised command. `Register`, `StoredView` and the records of servers and shards gain fields.
 
-If the one lost server of three had continued as the only member, and the controllers were rolled back, the disks equal those after a power cut. Its entry numbers are reused.
-
-A tester of this fix (a model) showed the same with five servers, where the lost server had since gained two new members that start late. The model has only three. The shard should stay frozen until every other server has shown its view, which was not built: it lets any stopped server block the shards of a lost disk, and needs its own seeds. `MovedShardViewScenarioTest` is expected to fail.
-
-**Tests.** `LostViewsScenarioTest`; `reboots.pml` with `LOST=2` (479,359 states), and its rules `TWO_LOST_VIEWS` and `LAST_VIEW`.
+**Tests.** `LostViewsScenarioTest`, `MovedShardViewScenarioTest`; `reboots.pml` with `LOST=2` (706,997 states), and its rules `LOST_VIEW`, `ALL_VIEWS`, `EARLIER_VIEW` and `ALL_DISKS`.

@@ -1,6 +1,6 @@
 /* The controllers reboot, and their log may return to a snapshot. A server may lose power before
- * it has stored its view, and up to LOST servers return without their disks. controllers.md describes the property
- * and the rules. */
+ * it has stored its view, and up to LOST servers start without their disks, which may return later.
+ * controllers.md describes the properties and the rules. */
 
 #ifndef VERSIONS
 #define VERSIONS 4
@@ -25,8 +25,10 @@
 #define STORED_SOLE_MEMBER 9
 #define ESTABLISHED_WITNESS 10
 #define STORED_APPOINTMENT 11
-#define TWO_LOST_VIEWS 12
-#define LAST_VIEW 13
+#define LOST_VIEW 12
+#define ALL_VIEWS 13
+#define EARLIER_VIEW 14
+#define ALL_DISKS 15
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -52,8 +54,11 @@ typedef Log {
 }
 
 Log log, snapshot;
-bool has_rebooted, is_floor_outdated, awaits_operator;
+bool has_rebooted, is_floor_outdated, awaits_all_views, awaits_operator;
 byte awaited_servers, possible_successors, lost_servers;
+
+/* The lost servers whose disks have no view that the log lacks. */
+byte returnable_servers;
 
 /* A server learns of a version at the moment of acting on it, so only what it stores is state. */
 Configuration stored[SERVERS];
@@ -67,13 +72,11 @@ byte tails[SERVERS];
 
 /* History: the property reads it, and the protocol does not. */
 byte commit_count;
-bool has_lost_last_view; /* Of two servers that could have made the next decision, one is lost. */
-byte sole_committers; /* The servers that have committed as the only member. */
 
-hidden byte i, found, was_frozen, p2_holds;
+hidden byte i, found, was_frozen, p1_holds, p2_holds;
 
 #define IS_CURRENT(configuration) (configuration.version == log.current.version)
-#define IS_FROZEN (((log.current.copies | possible_successors) & awaited_servers) != 0)
+#define IS_FROZEN (((awaits_all_views -> ALL_SERVERS : DECIDING_SERVERS) & awaited_servers) != 0)
 #define COUNT(set) (((set) & 1) + (((set) >> 1) & 1) + (((set) >> 2) & 1))
 #define DECIDING_SERVERS (log.current.copies | possible_successors)
 #define CAN_DECIDE (!IS_FROZEN && !awaits_operator && log.current.version < VERSIONS)
@@ -129,11 +132,7 @@ inline try_commit(p) {
     for (i : 0 .. SERVERS - 1) {
       WHEN(LOST > 0 && CONTAINS(log.current.copies, i)) store_view(i) END
     }
-    WHEN(LOST > 0 && !has_rebooted && IS_SINGLE(log.current.members))
-      sole_committers = sole_committers | SET(p)
-    END;
-    p2_holds = (tails[p] == commit_count
-      || (IS_SINGLE(lost_servers) && (lost_servers & sole_committers) != 0 && !has_lost_last_view));
+    p2_holds = (tails[p] == commit_count);
     assert(p2_holds);
     commit_count++;
     for (i : 0 .. SERVERS - 1) {
@@ -171,6 +170,21 @@ inline change_copies(s, new_members, new_copies) {
   publish_copies(new_members, new_copies, s)
 }
 
+/* The operator is asked only about lost disks: every other later configuration is adopted. */
+inline decide_shard() {
+  WHEN(!IS_FROZEN || (!HAS(ALL_VIEWS) && (DECIDING_SERVERS & awaited_servers) == 0))
+    WHEN(awaits_all_views && lost_servers != 0)
+      awaits_operator = true;
+      for (i : 0 .. SERVERS - 1) {
+        p1_holds = (stored[i].version <= log.current.version);
+        assert(p1_holds)
+      }
+    END;
+    awaits_all_views = false;
+    awaits_operator = awaits_operator && lost_servers != 0
+  END
+}
+
 inline print_state(step) {
 #ifdef REPLAY
   printf("> step=%c version=%d fenced=%d members=%d copies=%d awaited=%d tails=%d%d%d stored=%d%d%d\n",
@@ -199,10 +213,22 @@ end:
   :: d_step {
       CONTAINS(awaited_servers, s) && COUNT(lost_servers) < LOST && !CONTAINS(lost_servers, s) ->
       lost_servers = lost_servers | SET(s);
+      if
+      :: !HAS(EARLIER_VIEW) || stored[s].version <= log.current.version ->
+        returnable_servers = returnable_servers | SET(s)
+      :: else -> tails[s] = 0
+      fi;
       clear_configuration(stored[s]);
       proposed_successors[s] = 0;
-      tails[s] = 0;
       print_state('l')
+    }
+  :: d_step {
+      CONTAINS(returnable_servers & ~awaited_servers, s) ->
+      returnable_servers = returnable_servers & ~SET(s);
+      lost_servers = lost_servers & ~SET(s);
+      awaits_operator = awaits_operator && HAS(ALL_DISKS);
+      decide_shard();
+      print_state('r')
     }
   :: d_step {
       CONTAINS(awaited_servers, s) ->
@@ -211,20 +237,20 @@ end:
         copy_configuration(stored[s], log.current);
         established_witnesses = established_witnesses & log.current.copies & ~log.current.members;
         is_floor_outdated = true;
+        awaits_all_views = false;
         await_successors()
       END;
       WHEN(IS_FROZEN && IS_CURRENT(stored[s]))
         possible_successors = possible_successors | proposed_successors[s]
       END;
       awaited_servers = awaited_servers & ~SET(s);
-      WHEN(was_frozen && !IS_FROZEN)
-        found = COUNT(DECIDING_SERVERS & lost_servers);
-        has_lost_last_view = found == 1 && COUNT(DECIDING_SERVERS) <= 2;
-        awaits_operator = (awaits_operator || (HAS(TWO_LOST_VIEWS) && found >= 2)
-          || (HAS(LAST_VIEW) && has_lost_last_view))
-      END;
       clear_configuration(stored[s]);
       proposed_successors[s] = 0;
+      WHEN(was_frozen)
+        awaits_all_views = (awaits_all_views
+          || (HAS(LOST_VIEW) && (DECIDING_SERVERS & lost_servers & ~awaited_servers) != 0));
+        decide_shard()
+      END;
       print_state('s')
     }
   :: d_step { CAN_DECIDE && !log.current.is_fenced ->

@@ -1,6 +1,7 @@
 package io.gemlog.controller;
 
 import io.gemlog.controller.state.ClusterState;
+import io.gemlog.controller.state.LostViewRules;
 import io.gemlog.controller.state.OperatorRules;
 import io.gemlog.controller.state.RebootRules;
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
@@ -50,9 +51,17 @@ final class BlockedShardSearch {
             .map(ServerInfo::id)
             .filter(serverId -> state.getAwaitedViewIndex(serverId) > 0)
             .collect(Collectors.toSet());
+    List<Integer> awaitedHolderIds =
+        awaitedViewIds.stream()
+            .filter(serverId -> LostViewRules.mayHoldShards(view.getServer(serverId)))
+            .toList();
     possibleSuccessorIds =
         IntStream.range(0, view.getShardCount())
-            .mapToObj(shard -> RebootRules.getPossibleSuccessorIds(state, shard))
+            .mapToObj(
+                shard ->
+                    LostViewRules.awaitsAllViews(state, shard)
+                        ? awaitedHolderIds
+                        : RebootRules.getPossibleSuccessorIds(state, shard))
             .toList();
     incompleteReasons =
         IntStream.range(0, view.getShardCount()).mapToObj(state::getIncompleteReason).toList();

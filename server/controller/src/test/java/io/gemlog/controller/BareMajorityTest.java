@@ -3,10 +3,14 @@ package io.gemlog.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.protocol.cluster.Fence;
+import io.gemlog.protocol.cluster.Proposal;
+import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedDisk;
 import io.gemlog.simulation.SimulatedMachine;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,13 +37,28 @@ class BareMajorityTest {
     checkProgressWithout(group, 3);
   }
 
-  /** The shard waits for its missing members until the group has decided that they are lost. */
+  /**
+   * The shard waits for its missing members until the group has decided that they are lost. It is
+   * then fenced, and the group decides a report of its recovery.
+   */
   private static void checkProgressWithout(SimulatedGroup group, int... serverIds) {
     for (int serverId : serverIds) {
       assertThat(group.tryDecide(Duration.ofSeconds(5))).isFalse();
       group.awaitResult(group.admin.declareLost(serverId));
     }
-    group.checkProgress();
+    ScriptedServer server = group.servers.getFirst();
+    group.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(server.view.getShard(0).mayBeSuperseded()).isTrue();
+    server.sendCommand(
+        new Propose(
+            server.getMember(),
+            List.of(
+                Proposal.ofFence(server.view.getShard(0), Proposal.Kind.UNCONFIRMED, "report"))));
+    group.simulation.runUntil(
+        () -> server.view.getShard(0).hasFenceState(Fence.State.UNCONFIRMED),
+        SimulatedGroup.TIMEOUT);
+    assertThat(group.awaitResult(group.admin.getStatus()).reconfigurations().getLast().reason())
+        .isEqualTo("report");
   }
 
   @Test

@@ -105,7 +105,7 @@ final class ScriptedServer {
         new ServerLocation(new Address("server" + id, 1), "zone", "host" + id);
     sendCommand(
         view.findServer(id) == null
-            ? new Register(id, 0, id, location, new DiskState(id, 0, 0, false, false))
+            ? new Register(id, 0, id, location, new DiskState(id, 0, 0, false, false), 0)
             : new Report(getMember(), ++logPosition, false));
   }
 

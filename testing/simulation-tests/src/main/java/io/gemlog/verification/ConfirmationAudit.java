@@ -22,8 +22,8 @@ import java.util.Set;
 /**
  * Checks that a shard asks for {@code admin reopen} only if one of its disks has survived a reboot,
  * and another one or its floor is lost; or if a forced recovery has declared one of its servers
- * lost; or if the controllers have rebooted, and two of its disks or one of two copies are lost. It
- * runs whenever the view has advanced.
+ * lost; or if the controllers have rebooted, and one of its disks is lost. It runs whenever the
+ * view has advanced.
  */
 final class ConfirmationAudit {
   private final Simulation simulation;
@@ -71,13 +71,20 @@ final class ConfirmationAudit {
                         .map(Partitions::getServerId)
                         .anyMatch(namedLostServerIds::contains)
                     || mayHaveLostViews(shard)
-                : copies.stream().anyMatch(rebootedMembers::contains)
-                    && (copies.stream().anyMatch(budget::isLost)
-                        || !requireNonNull(shard.fence()).floorExact()),
+                : hasLostFloor(shard)
+                    || (copies.stream().anyMatch(rebootedMembers::contains)
+                        && (copies.stream().anyMatch(budget::isLost)
+                            || !requireNonNull(shard.fence()).floorExact())),
             "%s needs no confirmation",
             shard);
       }
     }
+  }
+
+  private boolean hasLostFloor(ShardConfiguration shard) {
+    return shard.getCopyCount() == 1
+        && requireNonNull(shard.fence()).floorOutdated()
+        && budget.isLost(shard.getPrimary());
   }
 
   private boolean mayHaveLostViews(ShardConfiguration shard) {
@@ -85,14 +92,8 @@ final class ConfirmationAudit {
     long rebootedCount =
         controllers.stream().filter(node -> node.getMachine().getLastPowerLossNanos() >= 0).count()
             + (budget.hasControllerLostData() ? 1 : 0);
-    long lostCount =
-        shard.getServerIds().stream()
-            .filter(id -> budget.isLost(new Member(id, 1)))
-            .map(Partitions::getServerId)
-            .distinct()
-            .count();
     return rebootedCount >= Math.min(2, controllers.size())
-        && lostCount >= (shard.getCopyCount() <= 2 ? 1 : 2);
+        && shard.getServerIds().stream().anyMatch(id -> budget.isLost(new Member(id, 1)));
   }
 
   /** Returns whether this fence has asked for a confirmation, which a salvage may replace. */

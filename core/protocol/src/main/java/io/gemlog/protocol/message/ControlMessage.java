@@ -37,13 +37,16 @@ public sealed interface ControlMessage extends Message {
   /**
    * Asks for a new incarnation. It takes effect only if the server's incarnation is still {@code
    * expectedIncarnation} (0 for a new server). The process finds its {@code processId} in the view.
+   *
+   * @param storedViewIndex the index of the view on {@code disk}, or 0 if that may lack some of it
    */
   record Register(
       int serverId,
       long expectedIncarnation,
       long processId,
       ServerLocation location,
-      DiskState disk)
+      DiskState disk,
+      long storedViewIndex)
       implements ControlMessage {
 
     @Override
@@ -51,6 +54,7 @@ public sealed interface ControlMessage extends Message {
       writer.writeVarLong(serverId).writeVarLong(expectedIncarnation).writeLong(processId);
       location.writeTo(writer);
       disk.writeTo(writer);
+      writer.writeVarLong(storedViewIndex);
     }
 
     static Register readFrom(ByteReader reader) {
@@ -59,7 +63,8 @@ public sealed interface ControlMessage extends Message {
           reader.readVarLong(),
           reader.readLong(),
           ServerLocation.readFrom(reader),
-          DiskState.readFrom(reader));
+          DiskState.readFrom(reader),
+          reader.readVarLong());
     }
   }
 

@@ -16,7 +16,8 @@ public final class AdoptionRules {
   /**
    * Declares {@code lostServerIds} lost, and fences each shard that has a server outside {@code
    * runningServerIds}. Such a server may have acted on a configuration that it did not store. A
-   * lost one has not even shown those that it stored, so its shards also wait for an operator.
+   * lost one has not even shown those that it stored, so its shards also wait for an operator. So
+   * do those of a server whose view was lost in an unfinished wait after a reboot.
    */
   public static void fenceUncertainShards(
       ClusterState state, Set<Integer> runningServerIds, List<Integer> lostServerIds) {
@@ -36,18 +37,19 @@ public final class AdoptionRules {
         details.raiseFloor(fence.raisedFloor());
         details.floor = fence.floor();
       }
-      if (runningServerIds.containsAll(adopted.getServerIds())) {
+      details.forgetLostViews();
+      boolean mayBeSuperseded =
+          adopted.getServerIds().stream()
+              .anyMatch(id -> newlyLostIds.contains(id) || LostViewRules.isViewLost(state, id));
+      if (!mayBeSuperseded && runningServerIds.containsAll(adopted.getServerIds())) {
         details.floorExact =
             !adopted.mayBeSuperseded()
                 && adopted.getCopySets().stream().allMatch(copySet -> copySet.size() > 1);
       } else {
-        fenceShard(
-            state,
-            adopted,
-            adopted.getServerIds().stream().anyMatch(newlyLostIds::contains),
-            "fenced by a forced recovery");
+        fenceShard(state, adopted, mayBeSuperseded, "fenced by a forced recovery");
       }
     }
+    LostViewRules.forgetLosses(state);
   }
 
   /** Fences a shard above the versions and epochs of the configurations that may be lost. */

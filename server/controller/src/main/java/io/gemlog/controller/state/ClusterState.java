@@ -308,6 +308,7 @@ public final class ClusterState {
             adopted.shards(),
             adopted.splitParents(),
             adopted.ruleBuckets()));
+    LostViewRules.forgetSettledLosses(this);
     next.history.addAll(history);
     next.changeReceipts.forgetThrough(index - 1);
     next.archive.copyFrom(archive);

@@ -1,8 +1,6 @@
 package io.gemlog.controller.state;
 
 import io.gemlog.protocol.cluster.ClusterView;
-import io.gemlog.protocol.cluster.Fence;
-import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -19,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * The rules after a reboot of several controllers, whose log may then lack decisions. Every
  * server's view is <i>awaited</i>, and a shard is <i>frozen</i> while that of a server is which
  * could have made its next decision. A frozen shard keeps its version, so a higher one in any view
- * is a lost decision, and is adopted. If too many of those views are lost with their disks, the
- * shard waits for an operator. testing/model/reboots.pml checks these rules.
+ * is a lost decision, and is adopted. The {@link LostViewRules} apply if one of those views is lost
+ * with its disk. testing/model/reboots.pml checks these rules.
  */
 public final class RebootRules {
   private static final Logger LOG = LoggerFactory.getLogger(RebootRules.class);
@@ -53,7 +51,7 @@ public final class RebootRules {
         return true;
       }
     }
-    return false;
+    return LostViewRules.isFrozenSince(state, shard.shard(), viewIndex);
   }
 
   static void recordBoots(ClusterState state, Command.RecordBoots command) {
@@ -62,9 +60,7 @@ public final class RebootRules {
       return;
     }
     ClusterView view = state.getView();
-    Set<Integer> decidingServerIds = new TreeSet<>();
-    listFrozenShards(state)
-        .forEach(shard -> decidingServerIds.addAll(getDecidingServerIds(state, shard)));
+    LostViewRules.forgetSettledLosses(state);
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       ShardDetails details = state.getShardDetails(shard);
       // The wait after an earlier reboot continues.
@@ -78,7 +74,6 @@ public final class RebootRules {
     }
     for (ServerInfo server : view.getServers()) {
       ServerDetails details = state.getServerDetails(server.id());
-      details.viewLost &= decidingServerIds.contains(server.id());
       if (details.awaitedViewIndex == 0 && server.hasDiskOf(server.toMember())) {
         details.awaitedViewIndex = view.getIndex();
       }
@@ -110,7 +105,8 @@ public final class RebootRules {
       return;
     }
     SplitRules.repeatLostSplits(state, view.shardMap());
-    List<Integer> uncertainShards = listUncertainShards(state, view.diskLost());
+    List<Integer> uncertainShards =
+        view.diskLost() || LostViewRules.hasLostView(state) ? listFrozenShards(state) : List.of();
     for (ShardConfiguration shown : view.shards()) {
       ShardConfiguration current = state.findShard(shown.shard());
       if (current != null
@@ -140,21 +136,7 @@ public final class RebootRules {
     }
   }
 
-  /** Returns the frozen shards, unless no view is lost. */
-  private static List<Integer> listUncertainShards(ClusterState state, boolean viewLost) {
-    return viewLost
-            || state.getView().getServers().stream()
-                .anyMatch(server -> hasLostView(state, server.id()))
-        ? listFrozenShards(state)
-        : List.of();
-  }
-
-  private static boolean hasLostView(ClusterState state, int serverId) {
-    return state.getView().findServer(serverId) != null
-        && state.getServerDetails(serverId).viewLost;
-  }
-
-  private static List<Integer> listFrozenShards(ClusterState state) {
+  static List<Integer> listFrozenShards(ClusterState state) {
     ClusterView view = state.getView();
     return IntStream.range(0, view.getShardCount())
         .filter(shard -> isFrozen(state, view.getShard(shard)))
@@ -162,48 +144,19 @@ public final class RebootRules {
         .toList();
   }
 
-  private static Set<Integer> getDecidingServerIds(ClusterState state, int shard) {
+  static Set<Integer> getDecidingServerIds(ClusterState state, int shard) {
     return getDecidingServerIds(
         state.getView().getShard(shard), getPossibleSuccessorIds(state, shard));
   }
 
   private static void endWait(
       ClusterState state, int serverId, boolean viewLost, List<Integer> uncertainShards) {
-    state.getServerDetails(serverId).awaitedViewIndex = 0;
-    state.getServerDetails(serverId).viewLost = viewLost;
-    for (int shard : uncertainShards) {
-      ShardConfiguration current = state.getView().getShard(shard);
-      boolean involvesOperator =
-          current.hasFenceState(Fence.State.SALVAGING)
-              || (current.mayBeSuperseded() && !current.hasFenceState(Fence.State.CONFIRMED));
-      if (!involvesOperator && !isFrozen(state, current) && mayBeSuperseded(state, shard)) {
-        ShardDetails details = state.getShardDetails(shard);
-        details.floorExact = false;
-        AdoptionRules.fenceShard(
-            state,
-            current,
-            /* mayBeSuperseded= */ true,
-            "fenced: the disks that knew its latest configuration may be lost");
-      }
+    if (viewLost) {
+      LostViewRules.recordLoss(state, serverId);
     }
-  }
-
-  /**
-   * Every copy of a commit has stored its configuration. One lost view among three or more could
-   * thus hide only what its server committed as the only member, and a power cut that costs one
-   * disk needs no operator. Nor does a former holder that an operator has already given up.
-   */
-  private static boolean mayBeSuperseded(ClusterState state, int shard) {
-    Set<Integer> serverIds = getDecidingServerIds(state, shard);
-    long lostCount =
-        serverIds.stream()
-            .filter(id -> hasLostView(state, id))
-            .filter(
-                id -> state.getView().getShard(shard).hasCopyOn(id) || !isDeclaredLost(state, id))
-            .map(Partitions::getServerId)
-            .distinct()
-            .count();
-    return lostCount >= 2 || (lostCount == 1 && serverIds.size() <= 2);
+    LostViewRules.awaitAllViews(state, uncertainShards);
+    state.getServerDetails(serverId).awaitedViewIndex = 0;
+    LostViewRules.decideShards(state, uncertainShards);
   }
 
   private static void addIfUnknown(ClusterState state, ServerInfo server, long awaitedViewIndex) {
@@ -223,12 +176,8 @@ public final class RebootRules {
     state.getShardDetails(shown.shard()).floorExact = false;
     state.getShardDetails(shown.shard()).floorOutdated = true;
     state.getShardDetails(shown.shard()).possibleSuccessorIds = List.of();
+    state.getShardDetails(shown.shard()).forgetLostViews();
     awaitSuccessorsOf(state, shown);
     state.publishChange(shown, reason);
-  }
-
-  private static boolean isDeclaredLost(ClusterState state, int serverId) {
-    ServerInfo server = state.getView().getServer(serverId);
-    return !server.hasDiskOf(server.toMember());
   }
 }

@@ -38,8 +38,13 @@ public final class ServerDetails {
   /** The index after which the server must show its view, or 0: see {@link RebootRules}. */
   long awaitedViewIndex;
 
-  /** Whether the latest such wait ended without the disk that had the view. */
-  boolean viewLost;
+  /**
+   * The {@link #awaitedViewIndex} of a wait that ended without the disk that had the view, or 0.
+   */
+  long lostViewIndex;
+
+  /** The latest incarnation that had used that disk. */
+  long lostViewIncarnation;
 
   OldClientUse oldClientUse = OldClientUse.NONE;
 
@@ -109,7 +114,7 @@ public final class ServerDetails {
       writer.writeVarLong(awaitedViewIndex);
     }
     if (writer.getVersion() >= 4) {
-      writer.writeBoolean(viewLost).writeEnum(oldClientUse);
+      writer.writeVarLong(lostViewIndex).writeVarLong(lostViewIncarnation).writeEnum(oldClientUse);
     }
   }
 
@@ -125,7 +130,8 @@ public final class ServerDetails {
       details.absentDisks.addAll(reader.readList(AbsentDisk::readFrom));
     }
     details.awaitedViewIndex = reader.getVersion() >= 3 ? reader.readVarLong() : 0;
-    details.viewLost = reader.getVersion() >= 4 && reader.readBoolean();
+    details.lostViewIndex = reader.getVersion() >= 4 ? reader.readVarLong() : 0;
+    details.lostViewIncarnation = reader.getVersion() >= 4 ? reader.readVarLong() : 0;
     details.oldClientUse =
         reader.getVersion() >= 4 ? reader.readEnum(OldClientUse.values()) : OldClientUse.POSSIBLE;
     return details;

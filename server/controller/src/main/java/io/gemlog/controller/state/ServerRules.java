@@ -59,6 +59,7 @@ public final class ServerRules {
     long incarnation = Math.max(request.expectedIncarnation(), disk.incarnation()) + 1;
     long trustedSince = incarnation;
     List<IncarnationRange> restored = List.of();
+    boolean diskReturned = false;
     if (previous != null) {
       ServerDetails known = state.getServerDetails(serverId);
       AbsentDisk returned = known.removeAbsentDisk(disk);
@@ -68,6 +69,7 @@ public final class ServerRules {
         known.addAbsentDisk(replaced);
       }
       if (returned != null) {
+        diskReturned = true;
         restored = returned.incarnations();
         known.reportedIncarnation = returned.reportedIncarnation();
         known.reportedPosition = returned.reportedPosition();
@@ -104,6 +106,9 @@ public final class ServerRules {
       details.reportedIncarnation = disk.incarnation();
       details.reportedPosition = disk.logPosition();
       details.cleanIncarnation = disk.incarnation();
+    }
+    if (diskReturned) {
+      LostViewRules.handleReturnedDisk(state, serverId, request.storedViewIndex());
     }
     if (Partitions.getPartition(serverId) == 0) {
       retireAbsentPartitions(state, request);

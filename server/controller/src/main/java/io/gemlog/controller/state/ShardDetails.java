@@ -28,11 +28,26 @@ final class ShardDetails {
    */
   List<Integer> possibleSuccessorIds = List.of();
 
+  /** While the {@link LostViewRules} freeze the shard, the index since which it is frozen, or 0. */
+  long lostViewIndex;
+
+  /** Whether only lost views make its fence {@link Fence#mayBeSuperseded}. */
+  boolean awaitsLostDisks;
+
   /** Why the latest recovery was incomplete, or empty. */
   String incompleteReason = "";
 
   /** Those since the shard last had only members as holders, oldest first. */
   List<EpochBoundary> boundaries = List.of();
+
+  boolean dependsOnLostViews() {
+    return lostViewIndex > 0 || awaitsLostDisks;
+  }
+
+  void forgetLostViews() {
+    lostViewIndex = 0;
+    awaitsLostDisks = false;
+  }
 
   Fence createFence(Fence.State state, boolean mayBeSuperseded) {
     return new Fence(
@@ -71,6 +86,9 @@ final class ShardDetails {
     writer.writeBoolean(floorExact).writeString(incompleteReason).writeBoolean(floorOutdated);
     writer.writeList(boundaries, EpochBoundary::writeTo);
     writer.writeList(possibleSuccessorIds, (serverId, output) -> output.writeVarLong(serverId));
+    if (writer.getVersion() >= 4) {
+      writer.writeVarLong(lostViewIndex).writeBoolean(awaitsLostDisks);
+    }
   }
 
   static ShardDetails readFrom(ByteReader reader) {
@@ -89,6 +107,10 @@ final class ShardDetails {
     details.boundaries = EpochBoundary.readList(reader);
     if (reader.getVersion() >= 3) {
       details.possibleSuccessorIds = reader.readList(ByteReader::readVarInt);
+    }
+    if (reader.getVersion() >= 4) {
+      details.lostViewIndex = reader.readVarLong();
+      details.awaitsLostDisks = reader.readBoolean();
     }
     return details;
   }

@@ -103,6 +103,7 @@ final class ShardRules {
       details.floor = proposal.durablePosition();
       details.floorOutdated = false;
     }
+    details.forgetLostViews();
     ShardConfiguration next = createNextConfiguration(state, current, proposal);
     if (next.formerCopySets().isEmpty()) {
       details.boundaries = List.of();

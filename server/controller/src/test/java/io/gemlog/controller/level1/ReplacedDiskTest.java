@@ -59,7 +59,7 @@ final class ReplacedDiskTest {
   private boolean isForeignDisk(long diskId) {
     ServerLocation location = new ServerLocation(new Address("server", 1), "", "");
     return log.isForeignDisk(
-        new Register(1, 2, 2, location, new DiskState(diskId, 1, 0, false, false)));
+        new Register(1, 2, 2, location, new DiskState(diskId, 1, 0, false, false), 0));
   }
 
   private static byte[] encodeRegistration(long previousIncarnation, long diskId) {

@@ -337,7 +337,7 @@ class RulesTest {
     ServerLocation location = new ServerLocation(new Address(host, serverId, partition), "", "", 2);
     applyRequest(
         new Register(
-            id, incarnation, 0, location, new DiskState(id, incarnation, 100, false, false)));
+            id, incarnation, 0, location, new DiskState(id, incarnation, 100, false, false), 0));
     return getServer(id) == null ? null : getServer(id).toMember();
   }
 
@@ -361,7 +361,12 @@ class RulesTest {
   private void register(int id, long expectedIncarnation, DiskState disk) {
     applyRequest(
         new Register(
-            id, expectedIncarnation, 0, new ServerLocation(new Address("host", id), "", ""), disk));
+            id,
+            expectedIncarnation,
+            0,
+            new ServerLocation(new Address("host", id), "", ""),
+            disk,
+            0));
   }
 
   private Member startServer(int id, DiskState disk) {

@@ -103,7 +103,8 @@ public final class Registration {
               expectedIncarnation,
               processId,
               location,
-              storage.getRecoveredState()));
+              storage.getRecoveredState(),
+              viewStore.getRecoveredIndex()));
     } else if (state == State.REPORTING) {
       controllers.send(new Report(self, storage.getDurableLogPosition(), false));
     }

@@ -40,6 +40,7 @@ public final class ViewStore {
   private final ViewFile file;
   private final ViewFile copyFile;
   private final boolean needsFirstView;
+  private final long recoveredIndex;
   private boolean needsCopy;
   private boolean storageReleased;
 
@@ -77,6 +78,7 @@ public final class ViewStore {
 
     boolean diskReplaced =
         diskIncarnation == 0 || storage.getRecoveredState().damaged() || storage.isOtherCopy();
+    this.recoveredIndex = readable && !diskReplaced ? latest.getIndex() : 0;
     // Without its view, the server must not count as asked by a forced recovery.
     views.setStoredView(
         index ->
@@ -107,6 +109,13 @@ public final class ViewStore {
 
   public ViewLog getLog() {
     return log;
+  }
+
+  /**
+   * Returns the index of the view that the disk had at the start, or 0 if it may lack some of it.
+   */
+  long getRecoveredIndex() {
+    return recoveredIndex;
   }
 
   private void showProposals(Consumer<UndecidedProposals> destination) {

@@ -49,6 +49,15 @@ public record CompletenessProof(
   }
 
   /**
+   * Returns whether the sole member's disk is lost, and rebooted controllers may lack its floor.
+   */
+  public boolean hasLostFloor() {
+    return configuration.getCopyCount() == 1
+        && requireNonNull(configuration.fence()).floorOutdated()
+        && !hasDiskOf(configuration.getPrimary());
+  }
+
+  /**
    * Returns whether a responder has stored the fence which controllers with old disks would await.
    * They may not know a witness until a primary has stored its appointment, which a later commit
    * also proves, nor a target.

@@ -187,6 +187,11 @@ public final class Recovering implements ReplicaRole {
     } else if (configuration.mayBeSuperseded() && !confirmed) {
       reportToOperator(
           proof, Proposal.Kind.UNCONFIRMED, "the controllers may lack a later configuration");
+    } else if (proof.hasLostFloor() && !confirmed) {
+      reportToOperator(
+          proof,
+          Proposal.Kind.UNCONFIRMED,
+          "the only member's disk is lost, and the log of the rebooted controllers may lack its floor");
     } else if (proven) {
       boolean leavesNothingOut =
           (isLatestConfiguration && proof.isCertain())

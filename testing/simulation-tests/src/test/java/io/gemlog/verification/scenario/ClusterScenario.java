@@ -11,6 +11,7 @@ import io.gemlog.client.GemlogException;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.cluster.ClusterStatus;
+import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
@@ -239,6 +240,17 @@ public abstract class ClusterScenario {
         () ->
             cluster.getUnconvergedShards().isEmpty()
                 && isAtFullStrength(awaitResult(cluster.getAdmin().getStatus())));
+  }
+
+  /** Checks that some shards are blocked, each until {@code admin reopen}, and runs that. */
+  public final void reopenBlockedShards() {
+    runFor(Duration.ofSeconds(10));
+    List<BlockedShard> blockedShards = awaitResult(cluster.getAdmin().getStatus()).blockedShards();
+    assertThat(blockedShards).isNotEmpty();
+    for (BlockedShard blocked : blockedShards) {
+      assertThat(blocked.command()).isEqualTo("gemlog admin reopen " + blocked.shard());
+      awaitResult(cluster.getAdmin().reopen(blocked.shard()));
+    }
   }
 
   /** A power cut closes no connection, so {@code status} shows it only after a delay. */

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Six servers, and two of three controllers. No test runs an operator's command. */
+/** Six servers, and two of three controllers. No test needs a forced recovery. */
 class BareMajorityScenarioTest extends ClusterScenario {
   private static final List<String> LOGS =
       IntStream.range(0, 60).mapToObj(index -> "log-" + index).toList();
@@ -38,6 +38,7 @@ class BareMajorityScenarioTest extends ClusterScenario {
     restartClusterExcept(leader, arbiter);
     runFor(ofSeconds(5));
     awaitResult(cluster.getAdmin().declareLost(arbiter.getId()));
+    reopenBlockedShards();
     appendToEveryLog();
   }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controllers may lack decisions, and disks that could show them are gone. */
 final class LostViewsScenarioTest extends DiskExchangeScenario {
@@ -35,25 +34,121 @@ final class LostViewsScenarioTest extends DiskExchangeScenario {
     assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin reopen 0");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the wait for an operator outlasts the return of the disks",
-      withExceptions = AssertionError.class)
-  void remountingTwoVolumesAfterAPowerCutNeedsNoOperator() {
-    List<ClusterNode> unmounted = List.of(primary, backup1);
-    cluster.getNodes().forEach(this::powerOff);
-    List<Snapshot> volumes = copyDisks(unmounted);
-    wipe(primary, backup1);
-    startNodes(cluster.getNodes());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerBackupsDoNotContinueAfterTheSoleMemberIsLost(boolean declared) {
+    List<Snapshot> oldDisks = copyDisks(controllers);
+    powerOff(backup1, backup2);
+    append("b");
+    wipe(primary);
+    network.removeObserver(cluster.getMonitor());
+    restartOnDisks(controllers, oldDisks);
 
-    restartOnDisks(unmounted, volumes);
+    startNodes(List.of(backup1, backup2));
+    if (declared) {
+      declareLost(primary);
+    } else {
+      startNodes(List.of(primary));
+    }
 
-    assertThat(awaitResult(cluster.getAdmin().getStatus()).blockedShards()).isEmpty();
+    assertUnavailable();
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin reopen 0");
   }
 
   @Test
-  void powerCutThatCostsOneDiskNeedsNoOperator() {
+  void oldFloorProvesNothingIfTheSoleMemberIsLostAfterShowingItsView() {
+    powerOff(backup1, backup2);
+    waitForMembers(primary);
+    List<Snapshot> oldDisks = copyDisks(controllers);
+    append("b");
+    network.removeObserver(cluster.getMonitor());
+    restartOnDisks(controllers, oldDisks);
+    wipe(primary);
+
+    startNodes(cluster.getServers());
+
+    assertUnavailable();
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin reopen 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void remountingVolumesAfterAPowerCutNeedsNoOperator(int unmountedCount) {
+    List<ClusterNode> unmounted = List.of(primary, backup1, backup2).subList(0, unmountedCount);
     cluster.getNodes().forEach(this::powerOff);
+    List<Snapshot> volumes = copyDisks(unmounted);
+    unmounted.forEach(this::wipe);
+    startNodes(cluster.getNodes());
+    assertUnavailable();
+
+    restartOnDisks(unmounted, volumes);
+
+    assertThat(getBlockedShards()).isEmpty();
+    assertEntries("a");
+  }
+
+  @Test
+  void diskThatWasDeclaredLostEndsTheWaitByReturning() {
+    cluster.getNodes().forEach(this::powerOff);
+    startNodes(controllers);
+    startNodes(List.of(backup1, backup2));
+    declareLost(primary);
+    assertUnavailable();
+
+    recoverCluster();
+
+    assertEntries("a");
+  }
+
+  @Test
+  void oneOfTwoReturningVolumesDoesNotEndTheWait() {
+    List<Snapshot> oldDisks = copyDisks(controllers);
+    powerOff(backup1, backup2);
+    List<Snapshot> volume = copyDisks(List.of(backup1));
+    append("b");
+    wipe(primary, backup1);
+    network.removeObserver(cluster.getMonitor());
+    restartOnDisks(controllers, oldDisks);
+    startNodes(cluster.getServers());
+
+    restartOnDisks(List.of(backup1), volume);
+
+    assertUnavailable();
+  }
+
+  @Test
+  void returningVolumeWithALaterViewDoesNotEndTheWait() {
+    List<Snapshot> oldDisks = copyDisks(controllers);
+    powerOff(backup1, backup2);
+    append("b");
+    List<Snapshot> volume = stopAndCopyDisks(List.of(primary));
+    wipe(primary);
+    network.removeObserver(cluster.getMonitor());
+    restartOnDisks(controllers, oldDisks);
+    startNodes(cluster.getServers());
+
+    restartOnDisks(List.of(primary), volume);
+
+    assertUnavailable();
+    reopenAsAdvised();
+    client = createCaller(cluster.getServerAddresses()).client();
+    assertEntries("a", "b");
+  }
+
+  /** The disks equal those of {@link #formerBackupsDoNotContinueAfterTheSoleMemberIsLost}. */
+  @Test
+  void powerCutThatCostsOneDiskLosesNothingAfterAConfirmation() {
+    cluster.getNodes().forEach(this::powerOff);
+    wipe(primary);
+
+    recoverFromLastDisk();
+
+    assertEntries("a");
+  }
+
+  @Test
+  void crashThatCostsOneDiskNeedsNoOperator() {
+    cluster.getNodes().forEach(this::crash);
     wipe(primary);
 
     recoverCluster();

@@ -1,27 +1,54 @@
 package io.gemlog.verification.scenario.controller;
 
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.DiskExchangeScenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controllers return to a state from before the primary replaced both backups. */
 final class MovedShardViewScenarioTest extends DiskExchangeScenario {
+  private final List<ClusterNode> spares = listSpareServers();
+
   MovedShardViewScenarioTest() {
     super(/* serverCount= */ 5);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one lost view of three does not make the shard await other servers",
-      withExceptions = AssertionError.class)
   void formerBackupsWaitForTheServersThatReplacedThem() {
+    moveShardAndLosePrimary();
+
+    assertUnavailable();
+    assertThat(waitForBlockedShard().reason()).contains(spares.getFirst().toString());
+  }
+
+  @Test
+  void lateServersSupplyTheLaterEntries() {
+    moveShardAndLosePrimary();
+
+    startNodes(spares);
+
+    assertUnavailable();
+    reopenAsAdvised();
+    client = createCaller(cluster.getServerAddresses()).client();
+    assertEntries("a", "b");
+  }
+
+  @Test
+  void declaringTheLateServersLostLeavesTheDecisionToTheOperator() {
+    moveShardAndLosePrimary();
+
+    spares.forEach(this::declareLost);
+
+    assertUnavailable();
+    assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin reopen 0");
+  }
+
+  private void moveShardAndLosePrimary() {
     List<ClusterNode> controllers = cluster.getControllers();
-    List<ClusterNode> spares = listSpareServers();
     List<Snapshot> oldDisks =
         controllers.stream().map(node -> node.getDisk().takeSnapshot()).toList();
     powerOff(backup1, backup2);
@@ -33,7 +60,5 @@ final class MovedShardViewScenarioTest extends DiskExchangeScenario {
     restartOnDisks(controllers, oldDisks);
 
     startNodes(List.of(primary, backup1, backup2));
-
-    assertUnavailable();
   }
 }

@@ -86,6 +86,7 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
     startNodes(backups);
     if (declaredLost) {
       declareLost(primary);
+      reopenBlockedShards();
     }
     awaitResult(createCaller(cluster.getServerAddresses()).client().append(LOG, encode("c")));
     startNodes(List.of(primary));
@@ -167,6 +168,7 @@ final class OldControllerDisksScenarioTest extends DiskExchangeScenario {
     runFor(ofSeconds(1));
     assertThat(append).isNotDone();
     declareLost(backup2);
+    reopenAsAdvised();
 
     assertEntryNumber(append, 2);
   }

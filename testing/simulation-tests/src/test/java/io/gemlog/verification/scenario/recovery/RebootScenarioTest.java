@@ -80,6 +80,9 @@ final class RebootScenarioTest extends DiskExchangeScenario {
     assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin declare-lost " + backup2);
 
     declareLost(backup2);
+    if (includesControllers) {
+      reopenBlockedShards();
+    }
     assertEntries("a", "b");
   }
 

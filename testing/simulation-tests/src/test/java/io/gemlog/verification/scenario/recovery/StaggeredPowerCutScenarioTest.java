@@ -71,6 +71,7 @@ final class StaggeredPowerCutScenarioTest extends LoadedScenario {
         .extracting(BlockedShard::command)
         .containsOnly("gemlog admin declare-lost " + cluster.getServer(absentServerId));
     awaitResult(cluster.getAdmin().declareLost(absentServerId));
+    reopenBlockedShards();
 
     assertEveryLogIsWhole();
   }

@@ -56,6 +56,10 @@ final class ArchivedClusterScenarioTest {
     archived.runFor(ofSeconds(5));
 
     archived.awaitResult(archived.cluster.getAdmin().declareLost(1));
+    // The first start counts as a reboot, and in these archives a shard could depend on that disk.
+    if (List.of("0.1.0-degraded", "both-degraded").contains(archive)) {
+      archived.reopenBlockedShards();
+    }
 
     archived.assertWholeAndWritable();
   }
