@@ -13,8 +13,11 @@ class CollectionForecastTest {
 
   private long usedBytes;
   private long nowNanos;
+  private long pauseMillis = 30;
+  private long totalPauseMillis;
   private final CollectionForecast forecast =
-      new CollectionForecast(() -> new MemoryUsage(0, usedBytes, EDEN_BYTES, -1));
+      new CollectionForecast(
+          () -> new MemoryUsage(0, usedBytes, EDEN_BYTES, -1), () -> totalPauseMillis);
 
   @Test
   void expectsEachCollectionOnlyInTheLastTicksBeforeIt() {
@@ -31,12 +34,25 @@ class CollectionForecastTest {
     assertThat(fillEden(/* bytesPerTick= */ 128 << 10)).containsOnly(false);
   }
 
+  @Test
+  void expectsNothingAfterTwoShortPausesUntilTheNextLongOne() {
+    fillEden(/* bytesPerTick= */ 4 << 20);
+    pauseMillis = 6;
+    assertThat(fillEden(/* bytesPerTick= */ 4 << 20)).contains(true);
+    assertThat(fillEden(/* bytesPerTick= */ 4 << 20)).contains(true);
+    assertThat(fillEden(/* bytesPerTick= */ 4 << 20)).containsOnly(false);
+    pauseMillis = 14;
+    assertThat(fillEden(/* bytesPerTick= */ 4 << 20)).containsOnly(false);
+    assertThat(fillEden(/* bytesPerTick= */ 4 << 20)).contains(true);
+  }
+
   private List<Boolean> fillEden(long bytesPerTick) {
     List<Boolean> forecasts = new ArrayList<>();
     for (usedBytes = bytesPerTick; usedBytes <= EDEN_BYTES; usedBytes += bytesPerTick) {
       nowNanos += TICK_NANOS;
       forecasts.add(forecast.expectsCollection(nowNanos));
     }
+    totalPauseMillis += pauseMillis;
     return forecasts;
   }
 }
