@@ -20,10 +20,12 @@ final class FrameBuffers {
   static final int MAX_READ_BYTES = 256 << 10;
 
   private static final int MAX_POOLED_BYTES = 8 << 20;
+  private static final int MAX_EXPECTED_BYTES = 32 << 10;
 
   /**
-   * A frame starts in the shortest array and returns each that it outgrows. Otherwise every open
-   * frame would in time hold a long one, and overflow the pool. See journal/collection-pauses.md.
+   * A frame starts in the shortest likely array and returns each that it outgrows. Otherwise every
+   * open frame would in time hold a long one, and overflow the pool. See
+   * journal/collection-pauses.md.
    */
   private static final int[] POOLED_LENGTHS = {
     512, 2 << 10, 8 << 10, 32 << 10, 2 * NettyConnection.TARGET_FRAME_BYTES
@@ -73,7 +75,13 @@ final class FrameBuffers {
 
   /** Returns a writer that holds the header of an open frame. */
   ByteWriter acquireFrame() {
-    ByteWriter writer = new ByteWriter(acquireArray(0), allocator);
+    return acquireFrame(0);
+  }
+
+  /** Like {@link #acquireFrame()}, but a frame of {@code expectedBytes} need not be copied. */
+  ByteWriter acquireFrame(int expectedBytes) {
+    ByteWriter writer =
+        new ByteWriter(acquireArray(Math.min(expectedBytes, MAX_EXPECTED_BYTES)), allocator);
     Frames.openFrame(writer);
     return writer;
   }

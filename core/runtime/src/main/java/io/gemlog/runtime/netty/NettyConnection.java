@@ -97,6 +97,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ByteWriter openFrame;
   private long finishedBytes;
 
+  /** A moving average, in which a long frame counts as {@link #TARGET_FRAME_BYTES}. */
+  private int meanFrameBytes;
+
   /** The bytes of the frames that the channel holds and the socket has not yet accepted whole. */
   private long channelBytes;
 
@@ -341,7 +344,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void addMessage(Message message) {
     ByteWriter frame = openFrame;
     if (frame == null) {
-      frame = buffers.acquireFrame();
+      frame = buffers.acquireFrame(meanFrameBytes * 3 / 2);
       openFrame = frame;
     }
     int messageOffset = frame.getSize();
@@ -389,9 +392,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         finishedBytes += openFrame.getSize();
         finishedFrames.add(Frames.finishFrame(openFrame));
       }
-      buffers.releaseFrame(openFrame);
-      openFrame = null;
+      releaseOpenFrame(openFrame);
     }
+  }
+
+  private void releaseOpenFrame(ByteWriter frame) {
+    meanFrameBytes += (Math.min(frame.getSize(), TARGET_FRAME_BYTES) - meanFrameBytes) / 4;
+    buffers.releaseFrame(frame);
+    openFrame = null;
   }
 
   private void requestFlush() {
@@ -495,8 +503,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     sentBytes += acceptedBytes;
     if (acceptedBytes == frame.getSize()) {
       outputStalledTicks = 0;
-      buffers.releaseFrame(frame);
-      openFrame = null;
+      releaseOpenFrame(frame);
     }
     return acceptedBytes;
   }
