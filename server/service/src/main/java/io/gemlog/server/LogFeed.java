@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class LogFeed extends FairTask {
   private static final int MAX_SHARING_SUBSCRIPTIONS = 1024;
 
+  // A step serves this many subscriptions while the recent entries are small.
+  private static final int MAX_STEP_SUBSCRIPTIONS = 16;
+  private static final int MAX_SMALL_BYTES = 2 << 10;
+
   /** With fewer subscriptions that read the storage, a page is unlikely to be needed again. */
   static final int MIN_SHARING_READERS = 4;
 
@@ -169,7 +173,7 @@ final class LogFeed extends FairTask {
 
   /** Loads what {@link #addEntries} reads, and returns an arbitrary value. */
   int prefetchState() {
-    return subscriptions.size() + recent.getAppendCount();
+    return subscriptions.size() + (int) recent.getCostBytes();
   }
 
   private void endViolatedSubscriptions(LogChange change, LogState state) {
@@ -188,7 +192,10 @@ final class LogFeed extends FairTask {
     if (nextIndex == endIndex) {
       startRound();
     }
-    if (nextIndex < endIndex) {
+    // The loop reads the clock after each step, which takes a fifth of a small delivery's time.
+    int stepEnd =
+        nextIndex + (recent.getCostBytes() > MAX_SMALL_BYTES ? 1 : MAX_STEP_SUBSCRIPTIONS);
+    while (nextIndex < Math.min(stepEnd, endIndex)) {
       nextIndex = offerEntries(nextIndex, endIndex);
     }
     if (nextIndex < endIndex) {

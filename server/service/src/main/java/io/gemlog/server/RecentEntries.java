@@ -39,8 +39,8 @@ final class RecentEntries {
     this.memory = memory;
   }
 
-  int getAppendCount() {
-    return appends.size();
+  long getCostBytes() {
+    return costBytes;
   }
 
   /** Marks the appends that every subscription will have been offered at the end of a round. */
