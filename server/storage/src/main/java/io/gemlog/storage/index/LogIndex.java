@@ -130,7 +130,10 @@ public final class LogIndex {
   /** Loads the cache lines that a probe is likely to need, for {@link Prefetcher}. */
   public long prefetchSlot(long fingerprintHigh) {
     int slot = getHomeSlot(fingerprintHigh);
-    return words[slot] + words[getNextSlot(slot) + ENTRY_NUMBERS];
+    int lastIndex = words.length - 1;
+    return words[slot]
+        + words[Math.min(slot + 2 * SLOT_WORDS, lastIndex)]
+        + words[Math.min(slot + 4 * SLOT_WORDS, lastIndex)];
   }
 
   /** Returns the slot of the log, like {@link #findSlot}, after making room to insert it. */
