@@ -16,7 +16,7 @@ import { parseArgs } from "node:util";
 import { Worker } from "node:worker_threads";
 import { GEMLOG } from "../../../testing/web/cluster.ts";
 import { CoreAssignment } from "../../../testing/web/core-assignment.ts";
-import { DEPLOYERS } from "./deployments.ts";
+import { DEPLOYERS, Deployment } from "./deployments.ts";
 import { getClockMillis, LATENCY_NAMES, type Recorder } from "./recorder.ts";
 import { parseSchedule } from "./schedule.ts";
 import type { ContentHashes, WorkerOptions } from "./worker.ts";
@@ -66,7 +66,11 @@ const cores = new CoreAssignment(
   Number(options["cores-per-server"]),
 );
 const threadCount = Number(options.threads ?? availableParallelism());
-const deployment = await DEPLOYERS[system](serverCount, cores);
+const deployment = new Deployment(cores);
+await DEPLOYERS[system](deployment, serverCount).catch(async (error) => {
+  await deployment.remove();
+  throw error;
+});
 const workers = Array.from({ length: threadCount }, (_, threadIndex) => {
   const workerData: WorkerOptions = {
     system,
