@@ -67,6 +67,22 @@ test("a client waits for its first handshake with slow servers, and starts at mo
   expect(countSockets() - initialCount).toBe(3);
 });
 
+test("with a third of 72 servers paused, each client connects within a second", async () => {
+  const urls = Array.from(
+    { length: 72 },
+    (_, index) => `http://server${index}`,
+  );
+  FakeServer.install(urls)
+    .slice(0, 24)
+    .forEach((server) => (server.handshakeMillis = 60_000));
+  clients.forEach((client) => client.close());
+  clients = Array.from({ length: 100 }, () => new GemlogClient({ urls }));
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(new Set(clients.map((client) => client.getStatus().state))).toEqual(
+    new Set(["connected"]),
+  );
+});
+
 test("the idle clients of a failed server reconnect over a second, and one that appends at once", async () => {
   clients.forEach((client) => client.close());
   servers.forEach((server) => (server.serverId = undefined)); // No viewer has a second socket.

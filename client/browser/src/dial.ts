@@ -5,6 +5,8 @@ import { raceAbort, sleep } from "./timing.js";
 const FIRST_STAGGER_MILLIS = 100;
 /** Applies with each late attempt, so that slow handshakes do not multiply on overloaded servers. */
 const STAGGER_FACTOR = 4;
+/** The staggers before that factor applies: one with up to 7 URLs, and one more for each doubling. */
+const MAX_QUICK_STAGGERS = 5;
 const POLL_INTERVAL_MILLIS = 1000;
 const POLL_TIMEOUT_MILLIS = 4000;
 /** A page's content security policy may permit only the WebSocket. */
@@ -88,6 +90,14 @@ export async function dialServers(
   const Socket = await loadSocketClass();
   const connections: Connection[] = [];
   const attempts: Promise<Connection>[] = [];
+  // A paused zone can hold several URLs in a row. Repeated losses suggest an overload instead.
+  const quickCount =
+    timeoutFactor > 1
+      ? 1
+      : Math.min(
+          Math.max(1, Math.floor(Math.log2(urls.length)) - 1),
+          MAX_QUICK_STAGGERS,
+        );
   let winner: Connection | undefined;
   try {
     for (const url of urls) {
@@ -102,7 +112,8 @@ export async function dialServers(
       attempts.push(attempt);
       const openCount = connections.filter((other) => other.isOpen()).length;
       const staggerMillis =
-        FIRST_STAGGER_MILLIS * STAGGER_FACTOR ** (openCount - 1);
+        FIRST_STAGGER_MILLIS *
+        STAGGER_FACTOR ** Math.max(0, openCount - quickCount);
       const progress = [Promise.any(attempts), attempt, sleep(staggerMillis)];
       if (await Promise.race(progress).catch(() => undefined)) {
         break;

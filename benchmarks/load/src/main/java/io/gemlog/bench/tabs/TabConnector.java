@@ -127,7 +127,7 @@ final class TabConnector {
         lossHandler.andThen(this::handleLoss));
   }
 
-  private int getTimeoutFactor() {
+  int getTimeoutFactor() {
     lossTimesNanos.removeIf(nanos -> loop.getNanoTime() - nanos > LOSS_WINDOW_NANOS);
     return 1 << Math.clamp(lossTimesNanos.size() - TOLERATED_LOSS_COUNT, 0, MAX_TIMEOUT_DOUBLINGS);
   }

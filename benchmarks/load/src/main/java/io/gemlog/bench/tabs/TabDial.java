@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class TabDial {
   private static final long FIRST_STAGGER_MILLIS = 100;
   private static final int STAGGER_FACTOR = 4;
+  private static final int MAX_QUICK_STAGGERS = 5;
 
   private final TabConnector connector;
   private final List<Endpoints.Server> servers;
@@ -39,7 +40,8 @@ final class TabDial {
     attempts.add(attempt);
     long openCount = attempts.stream().filter(other -> other.findLossReason() == null).count();
     connector.scheduleTask(
-        FIRST_STAGGER_MILLIS * Math.pow(STAGGER_FACTOR, openCount - 1.0),
+        FIRST_STAGGER_MILLIS
+            * Math.pow(STAGGER_FACTOR, Math.max(0, (double) openCount - countQuickStaggers())),
         () -> {
           if (mayContinueAfter(attempt)) {
             startAttempt();
@@ -52,6 +54,11 @@ final class TabDial {
             attempt.close("the server did not answer the handshake");
           }
         });
+  }
+
+  private int countQuickStaggers() {
+    int log2 = Integer.numberOfTrailingZeros(Integer.highestOneBit(servers.size()));
+    return connector.getTimeoutFactor() > 1 ? 1 : Math.clamp(log2 - 1L, 1, MAX_QUICK_STAGGERS);
   }
 
   private boolean mayContinueAfter(TabSocket attempt) {
