@@ -24,9 +24,9 @@ import org.slf4j.LoggerFactory;
  */
 final class CoreSeparator {
   static final int NO_CORE = -1;
+  static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CoreSeparator.class);
-  private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
   private static final Path CURRENT_THREAD_LINK = Path.of("/proc/thread-self");
   private static final Duration LOAD_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CORE_INTERVAL = Duration.ofMillis(20);
@@ -79,7 +79,7 @@ final class CoreSeparator {
     return parseThreadId(Files.readSymbolicLink(CURRENT_THREAD_LINK));
   }
 
-  private static int parseThreadId(Path threadDirectory) {
+  static int parseThreadId(Path threadDirectory) {
     return Integer.parseInt(threadDirectory.getFileName().toString());
   }
 
@@ -105,12 +105,20 @@ final class CoreSeparator {
   }
 
   private LoopSample readSample() throws IOException {
-    String stat = Files.readString(THREADS_DIRECTORY.resolve(loopThreadId + "/stat"), ISO_8859_1);
-    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-    long ticks =
-        Long.parseLong(fields[USER_TIME_INDEX]) + Long.parseLong(fields[SYSTEM_TIME_INDEX]);
+    String[] fields = readStatFields(THREADS_DIRECTORY.resolve(Integer.toString(loopThreadId)));
     return new LoopSample(
-        System.nanoTime(), ticks * TICK_NANOS, Integer.parseInt(fields[CORE_INDEX]));
+        System.nanoTime(), parseCpuNanos(fields), Integer.parseInt(fields[CORE_INDEX]));
+  }
+
+  static String[] readStatFields(Path threadDirectory) throws IOException {
+    String stat = Files.readString(threadDirectory.resolve("stat"), ISO_8859_1);
+    return stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+  }
+
+  static long parseCpuNanos(String[] statFields) {
+    return TICK_NANOS
+        * (Long.parseLong(statFields[USER_TIME_INDEX])
+            + Long.parseLong(statFields[SYSTEM_TIME_INDEX]));
   }
 
   /** Gives the workers the cores of the loop, except for {@code core} if there is another. */
@@ -142,7 +150,7 @@ final class CoreSeparator {
   }
 
   /** Returns an empty name if the thread has ended. */
-  private static String readThreadName(Path threadDirectory) {
+  static String readThreadName(Path threadDirectory) {
     try {
       return Files.readString(threadDirectory.resolve("comm"), ISO_8859_1).strip();
     } catch (IOException ended) {

@@ -123,6 +123,7 @@ final class NodeProcess {
     }
     if (node instanceof PartitionedServer server) {
       HeapSizer.start();
+      CompilerPriority.start();
       if (server.partitions().size() == 1) {
         runtime.execute(CoreSeparator::start);
       }

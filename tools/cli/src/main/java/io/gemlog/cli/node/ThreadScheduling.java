@@ -61,6 +61,14 @@ final class ThreadScheduling {
         });
   }
 
+  static void requestMinNice(int threadId, int nice) {
+    updateAttributes(
+        threadId,
+        attributes ->
+            attributes.set(
+                JAVA_INT, NICE_OFFSET, Math.max(nice, attributes.get(JAVA_INT, NICE_OFFSET))));
+  }
+
   private static void updateAttributes(int threadId, Consumer<MemorySegment> update) {
     Long setNumber =
         SCHED_SETATTR_NUMBERS.get(

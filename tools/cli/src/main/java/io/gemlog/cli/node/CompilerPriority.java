@@ -1,0 +1,63 @@
+package io.gemlog.cli.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lowers the priority of C2 on a server of one core, once it has compiled the hot paths. Until then
+ * it must not starve, and afterwards it would take a third of the core from each first flush or
+ * failover. See single-core-server.jvm-options and journal/single-core-servers.md.
+ */
+final class CompilerPriority {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompilerPriority.class);
+  private static final Duration WARM_UP_CPU_TIME = Duration.ofSeconds(5);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+  /** As CompilerThreadPriority in server.jvm-options. */
+  private static final int NICE = 10;
+
+  private CompilerPriority() {}
+
+  /** Does nothing if the process has several cores, or outside Linux. */
+  static void start() {
+    if (Runtime.getRuntime().availableProcessors() == 1
+        && Files.isDirectory(CoreSeparator.THREADS_DIRECTORY)) {
+      Thread.ofPlatform()
+          .name("compiler-priority")
+          .daemon()
+          .start(() -> lowerAfterCpuTime("C2 Compiler", WARM_UP_CPU_TIME));
+    }
+  }
+
+  /** Blocks until each thread whose name starts with {@code prefix} has used {@code cpuTime}. */
+  static void lowerAfterCpuTime(String prefix, Duration cpuTime) {
+    try {
+      for (Path directory : findThreads(prefix)) {
+        while (readCpuNanos(directory) < cpuTime.toNanos()) {
+          Thread.sleep(SAMPLE_INTERVAL);
+        }
+        ThreadScheduling.requestMinNice(CoreSeparator.parseThreadId(directory), NICE);
+      }
+    } catch (IOException | InterruptedException cause) {
+      LOGGER.warn("Cannot lower the priority of thread={}", prefix, cause);
+    }
+  }
+
+  private static List<Path> findThreads(String prefix) throws IOException {
+    try (Stream<Path> directories = Files.list(CoreSeparator.THREADS_DIRECTORY)) {
+      return directories
+          .filter(directory -> CoreSeparator.readThreadName(directory).startsWith(prefix))
+          .toList();
+    }
+  }
+
+  private static long readCpuNanos(Path threadDirectory) throws IOException {
+    return CoreSeparator.parseCpuNanos(CoreSeparator.readStatFields(threadDirectory));
+  }
+}
