@@ -8,6 +8,15 @@
 - **Cost:** A shard that also has entry numbers above 2^31 takes up to 73 bytes a log.
 - **Tests:** `LogIndexTest`. One test had asserted the extra charge, and now asserts its absence.
 
-## What remains
+## The mark of a trim
 
-An independent tester of the fix (a model) showed a second way, which the [stored start](log-start.md) added. That mark is part of a log's shared summary, so a trim can create a summary. With 200 content types, trims took a full index to 139%, and 11 of 120 shards did not regain a replaced disk. Logs that all have one summary are not affected. The mark belongs in the slot; that was not attempted. `LogIndexTest.trimOfALogThatSharesItsSummaryIsNotCharged` is expected to fail.
+An independent tester of the fix (a model) showed a second way, which the [stored start](log-start.md) added. That mark is part of a log's shared summary, so a trim can create a summary. With 200 content types, trims took a full index to 139%, and 11 of 120 shards did not regain a replaced disk. Logs that all have one summary were not affected.
+
+The start is now two bits of the slot's sequence, and the shared summary lacks it. A read of a marked log merges the two, and the index keeps the latest result, so that the write that follows compares by identity. An unmarked log pays one shift and test. Marked logs of one shard with different summaries pay one merge for each request; that was not timed. The files are unchanged.
+
+| Rejected | Reason |
+|---|---|
+| Charging each summary twice in advance | It would have overfilled existing servers |
+| An uncharged second instance for each summary | The heap would still have grown without a bound |
+
+**Test:** `LogIndexTest.trimOfALogThatSharesItsSummaryIsNotCharged`, which was an expected failure.

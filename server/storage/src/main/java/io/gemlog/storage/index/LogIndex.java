@@ -1,6 +1,7 @@
 package io.gemlog.storage.index;
 
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,8 @@ public final class LogIndex {
 
   /**
    * The sequence of the last change, which is 0 in a free slot. The sign bit says that the log has
-   * a {@link LogState#createdAfter}.
+   * a {@link LogState#createdAfter}. The next two are the index of its {@link LogStart} in {@link
+   * #STARTS}: no limit refuses a trim, so that property must not create a shared summary.
    */
   private static final int SEQUENCE = 2;
 
@@ -34,6 +37,16 @@ public final class LogIndex {
    * From the top: whether the log exists, 31 bits of its first entry number, and 32 of its last.
    */
   private static final int ENTRY_NUMBERS = 3;
+
+  private static final int SEQUENCE_BITS = 61;
+  private static final long SEQUENCE_MASK = (1L << SEQUENCE_BITS) - 1;
+
+  /** The properties that record a start, after those that record none. */
+  private static final List<LogProperties> STARTS =
+      Stream.concat(
+              Stream.of(LogProperties.EMPTY),
+              Stream.of(LogStart.values()).map(LogStart::toProperty))
+          .toList();
 
   private static final int FIRST_NUMBER_BITS = 31;
   private static final int SLOT_WORDS = 4;
@@ -60,11 +73,17 @@ public final class LogIndex {
    */
   private long @Nullable [] trimmedCounts;
 
-  /** By slot, with null for a log without properties. Null while no log has had any. */
+  /** By slot, without the start, and null if that leaves nothing. Null while no log has had any. */
   private @Nullable LogProperties @Nullable [] summaries;
 
   /** By slot, the remaining bits of both entry numbers. Null while these are all zero. */
   private long @Nullable [] highBits;
+
+  /** The latest result of {@link #getSummary} that has a start, and what it was made of. */
+  private LogProperties cachedSummary = LogProperties.EMPTY;
+
+  private LogProperties cachedSharedSummary = LogProperties.EMPTY;
+  private int cachedStartIndex;
 
   private long[] words = new long[MIN_CAPACITY * SLOT_WORDS];
   private int capacity = MIN_CAPACITY;
@@ -149,7 +168,7 @@ public final class LogIndex {
 
   /** Returns the sequence of the log's last change, or 0. */
   public long getSequence(int slot) {
-    return words[slot + SEQUENCE] & ~SIGN_BIT;
+    return words[slot + SEQUENCE] & SEQUENCE_MASK;
   }
 
   /** Returns a hint at the log's last change in memory: see {@link ChangeBuffer}. */
@@ -191,15 +210,19 @@ public final class LogIndex {
       deletedLogCount--;
     }
     deletedLogCount += state.exists() ? 0 : 1;
+    int startIndex = getStartIndex(slot);
     if (!state.properties().equals(getSummary(slot))) {
-      replaceSummary(slot, state.properties());
+      startIndex = findStartIndex(state.properties());
+      replaceSummary(
+          slot, startIndex == 0 ? state.properties() : LogStart.omitKey(state.properties()));
     }
     words[slot + FINGERPRINT_HIGH] = fingerprint.high();
     words[slot + FINGERPRINT_LOW] = joinHalves(tailPointer, fingerprint.low());
     long createdAfter = state.createdAfter();
     long trimmedCount = createdAfter > 0 ? state.firstEntryNumber() - 1 - createdAfter : 0;
     trimmedCounts = putValue(trimmedCounts, slot, trimmedCount);
-    words[slot + SEQUENCE] = sequence | (createdAfter > 0 ? SIGN_BIT : 0);
+    words[slot + SEQUENCE] =
+        sequence | (long) startIndex << SEQUENCE_BITS | (createdAfter > 0 ? SIGN_BIT : 0);
     putEntryNumbers(slot, state);
   }
 
@@ -209,9 +232,7 @@ public final class LogIndex {
     if (getSequence(freeSlot) == 0) {
       return;
     }
-    if (!getSummary(freeSlot).isEmpty()) {
-      replaceSummary(freeSlot, LogProperties.EMPTY);
-    }
+    replaceSummary(freeSlot, LogProperties.EMPTY);
     deletedLogCount -= exists(freeSlot) ? 0 : 1;
     // Moves back each later log of the probe sequence that the free slot would hide.
     for (int slot = getNextSlot(freeSlot); getSequence(slot) != 0; slot = getNextSlot(slot)) {
@@ -319,14 +340,44 @@ public final class LogIndex {
     putState(slot, update.fingerprint(), update.sequence(), update.toState(getSummary(slot)), 0);
   }
 
+  private int getStartIndex(int slot) {
+    return (int) ((words[slot + SEQUENCE] & ~SIGN_BIT) >>> SEQUENCE_BITS);
+  }
+
+  private static int findStartIndex(LogProperties summary) {
+    int index = STARTS.size() - 1;
+    while (!summary.matches(STARTS.get(index))) {
+      index--;
+    }
+    return index;
+  }
+
   private LogProperties getSummary(int slot) {
+    LogProperties shared = getSharedSummary(slot);
+    int startIndex = getStartIndex(slot);
+    if (startIndex == 0) {
+      return shared;
+    }
+    if (startIndex != cachedStartIndex || !shared.equals(cachedSharedSummary)) {
+      cachedSummary = shared.merge(STARTS.get(startIndex));
+      cachedSharedSummary = shared;
+      cachedStartIndex = startIndex;
+    }
+    return cachedSummary;
+  }
+
+  private LogProperties getSharedSummary(int slot) {
     LogProperties summary = summaries == null ? null : summaries[slot / SLOT_WORDS];
     return summary == null ? LogProperties.EMPTY : summary;
   }
 
   private void replaceSummary(int slot, LogProperties summary) {
-    if (!getSummary(slot).isEmpty()) {
-      sharedSummaries.releaseSummary(getSummary(slot));
+    LogProperties previous = getSharedSummary(slot);
+    if (summary.equals(previous)) {
+      return;
+    }
+    if (!previous.isEmpty()) {
+      sharedSummaries.releaseSummary(previous);
     }
     if (summaries == null) {
       summaries = new LogProperties[capacity];

@@ -7,6 +7,7 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogIndexTest {
   private final NameHasher hasher = new NameHasher(1, 2);
@@ -45,9 +45,6 @@ class LogIndexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the mark of a trim is part of the summary, so a second one is charged",
-      withExceptions = AssertionError.class)
   void trimOfALogThatSharesItsSummaryIsNotCharged() {
     LogIndex index = new LogIndex();
     LogState state =
@@ -71,6 +68,41 @@ class LogIndexTest {
         0);
 
     assertThat(index.estimateHeapBytes()).isEqualTo(heapBytes);
+  }
+
+  @Test
+  void keepsTheStartOfEachLogThroughChangesRemovalsAndAReload() {
+    LogIndex index = new LogIndex();
+    IntFunction<LogState> states =
+        number -> {
+          LogProperties properties =
+              number % 3 == 0
+                  ? LogProperties.EMPTY
+                  : LogProperties.of(Map.of(PropertySummary.MEDIA_TYPE, "text/" + number % 3));
+          LogState state =
+              new LogState(
+                  true, 5, 9, PropertySummary.withPartialFlag(properties, number % 5 == 0));
+          return number % 4 == 3 ? state : LogStart.values()[number % 4].recordIn(state);
+        };
+    for (int offset : new int[] {1, 0}) {
+      for (int number = 1; number <= 600; number++) {
+        NameHasher.Fingerprint fingerprint = computeFingerprint(number);
+        index.putState(
+            index.prepareSlot(fingerprint), fingerprint, number, states.apply(number + offset), 0);
+      }
+    }
+    for (int number = 1; number <= 400; number++) {
+      index.removeLog(computeFingerprint(number));
+    }
+
+    LogIndex loaded = new LogIndex();
+    loaded.applyUpdates(new ByteReader(ByteWriter.encode(index::writeAllUpdates)), _ -> {});
+
+    for (int number = 401; number <= 600; number++) {
+      int slot = loaded.findSlot(computeFingerprint(number));
+      assertThat(loaded.getState(slot)).isEqualTo(states.apply(number));
+      assertThat(loaded.getSequence(slot)).isEqualTo(number);
+    }
   }
 
   @Test
