@@ -12,7 +12,7 @@ Each read carries the reason why its start should be whole.
 |---|---|---|---|
 | `proved` | The log's beginning, or a confirmed snapshot | Emits `error` | Confirms |
 | `base` | The lowest snapshot of a trimmed log or fork, or a confirmed one from 0.3.0, with all retained entries | `offline` | Confirms, unless there is such an update, or the latest snapshot has more |
-| `unknown` | Anything else in a log whose start is unknown | `offline` | Fails |
+| `unknown` | Anything else in a log whose start is unknown | `offline` | Fails, unless the entries [depend on its snapshot](yjs-compaction-of-an-old-fork.md) |
 | `unchecked` | An editor's snapshot | Starts again from a trusted start | Never starts there |
 
 ## Checking an editor's snapshot

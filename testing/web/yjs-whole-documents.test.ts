@@ -172,18 +172,19 @@ test("a log of unknown start opens, and only a confirmed snapshot lets it be com
   await expect(unknown.provider.compact()).rejects.toMatchObject(INCOMPLETE);
 });
 
-test.fails(
-  "a fork of unknown start whose inherited snapshot overlaps its entries is compacted",
-  async () => {
-    const { provider, client } = await saveTexts("overlap", "one ", "two");
-    await provider.compact();
-    await client.trim("overlap", 2);
-    await client.fork("overlap", "overlap-fork");
-    const fork = await loadEditor(openLegacyClient(), "overlap-fork");
+test("a fork of unknown start whose inherited snapshot overlaps its entries is compacted", async () => {
+  const { provider, client } = await saveTexts("overlap", "one ", "two");
+  await provider.compact();
+  await client.trim("overlap", 2);
+  await client.fork("overlap", "overlap-fork");
+  const fork = await loadEditor(openLegacyClient(), "overlap-fork");
 
-    await expect(fork.provider.compact()).resolves.toBe(2);
-  },
-);
+  await expect(fork.provider.compact()).resolves.toBe(2);
+  await client.trim("overlap-fork", 3);
+  expect((await loadEditor(openLegacyClient(), "overlap-fork")).getText()).toBe(
+    "one two",
+  );
+});
 
 test.each([
   { trimmed: false, continued: false },

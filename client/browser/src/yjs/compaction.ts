@@ -1,4 +1,5 @@
 import { hasCode, RejectedError } from "../errors.js";
+import type { StartPosition } from "../types.js";
 import { includesContent } from "./content-ranges.js";
 import type { Context } from "./context.js";
 import {
@@ -6,8 +7,10 @@ import {
   createUnprovedSurplusError,
   readTrustedContent,
 } from "./document-reader.js";
+import { readLog } from "./follow-log.js";
 import { loadSnapshot, type ReadStart } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
+import { StoredDocument } from "./stored-document.js";
 
 /**
  * Stores a confirmed snapshot of the log's entries, and returns the number of the last. It replaces
@@ -36,13 +39,16 @@ export async function confirmSnapshot(context: Context): Promise<number> {
 
 async function checkWhole(
   context: Context,
-  { stored, trust }: ReadStart,
+  { stored, trust, snapshot, from }: ReadStart,
 ): Promise<void> {
   const { client, log, binding, signal } = context;
   if (trust === "proved") {
     return;
   }
-  if (trust !== "base") {
+  if (
+    trust !== "base" &&
+    !(snapshot && (await lacksPredecessor(context, from)))
+  ) {
     throw new RejectedError(
       "incomplete",
       `log=${log} may lack content before its first retained entry: check the document, and copy it to a new log`,
@@ -65,4 +71,22 @@ async function checkWhole(
       throw createUnprovedSurplusError(log, latest.entryNumber);
     }
   }
+}
+
+/**
+ * Returns whether the entries at `from` depend on content that they lack. A snapshot that supplies it is
+ * then the base of a trimmed log, although the log's start is unknown.
+ */
+async function lacksPredecessor(
+  context: Context,
+  from: StartPosition,
+): Promise<boolean> {
+  const entries = new StoredDocument(context.doc);
+  const error = await readLog(context, from, (page) =>
+    entries.applyPage(page, context.onError),
+  );
+  if (error) {
+    throw error;
+  }
+  return entries.hasPendingUpdates();
 }
