@@ -28,6 +28,30 @@ One run on 32 cores, beside other load, took 740 s instead of 932 s, with at mos
 
 The seeds take 3.5 CPU seconds each, with a flat profile, and so about half of the run's CPU time. The tests of `tools/cli` take 3,000 CPU seconds, of which each start of a server takes three to four. That alone is over six minutes of eight cores, so the aim of ten minutes for `./mvnw verify` there was not pursued further.
 
+## Near the limit again
+
+CI had grown to 13 to 15 minutes, and the simulations ended last, after about 800 s. Their profile is flat: the largest item is the queue of events, at 8%. The table has the CPU seconds of seeds 16 to 39 and their collections, after a warm-up, in three JVMs that ran side by side on a busy machine. All have the same trace hashes.
+
+| Version | CPU seconds |
+|---|--:|
+| Before | 61.9 |
+| Huge pages and compact object headers | 56.2 |
+| Also `EventQueue`, one search of the configurations for each log in `HolderAudit`, and a test of one byte before a tag | 51.6 |
+
+Two other runs gave 7% and 17% for the options. A first comparison showed no gain for the queue, because only that JVM had the profiler.
+
+That is about 4,300 CPU seconds for the seeds, or 135 s of 32 cores, so the schedule matters more. The scenarios take another 1,100 s, but had five threads beside the seeds' 32, at the same priority. While the other steps leave half of the cores, each of those threads gets 0.4 cores, and the scenarios need over 500 s. This is a calculation: no run of the whole CI was traced.
+
+- The scenarios are now a step of their own, with eight JVMs at `nice 13`. The seeds take what is left, at `nice 19`.
+- A core takes one seed at a time. A parallel stream gave it 16, so the last ranges ended on an idle machine.
+- Maven compiled all modules again in each copy of the tree, since their paths had changed. Without that, the step begins after 8 s instead of 34.
+
+A pause target of 5 s with eight collector threads changed nothing for 32 parallel seeds (41 and 43 CPU seconds of collections), nor did the parallel collector for three (58.6 and 58.4 s in all).
+
+## An audit between a split and its storage
+
+`ReplicaAudit` directly follows `admin accept-loss`, which permits the shard's split. If the controllers decided one just then, the audit would open a child that the members had not stored, and report a loss. No seed is known to have done so. Waiting for convergence would not exclude it, and would let a member catch up unnoticed. The audit now reads the parent in that case; `UnstoredSplitScenarioTest` shows the state.
+
 ## What failed
 
 - **The parallel collector for the simulations.** Each JVM grew towards a quarter of the machine's memory, and several exhausted it.

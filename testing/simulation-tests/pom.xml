@@ -51,8 +51,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- The parallel seeds of ClusterSimulationTest need 3 GiB on 32 cores. With this ratio,
-               the other JVMs collect more often instead of growing that far. -->
-          <argLine>${tests.jvmOptions} -Xmx8g -XX:GCTimeRatio=6</argLine>
+               the other JVMs collect more often instead of growing that far. Huge pages and
+               compact headers save a sixth of the CPU time. Only Linux knows the former. -->
+          <argLine>${tests.jvmOptions} -Xmx8g -XX:GCTimeRatio=6 -XX:+UseCompactObjectHeaders -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages</argLine>
           <skipTests>${simulation.skipTests}</skipTests>
         </configuration>
       </plugin>

@@ -31,7 +31,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +69,21 @@ public final class ClusterSimulation {
     this.ledger = new CopyLedger(simulation, cluster);
     this.workload = new Workload(simulation, choices, ledger, cluster.getServerAddresses());
     this.splits = new Splits(cluster, choices, workload.getLogs());
+  }
+
+  /**
+   * Runs {@code seedCount} seeds on all cores, each of which calls {@code onResult}. A core takes
+   * one seed at a time, since the fixed ranges of a parallel stream end at different times.
+   */
+  public static void runSeeds(long firstSeed, long seedCount, Consumer<SeedResult> onResult) {
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        .parallel()
+        .forEach(
+            _ ->
+                LongStream.generate(nextSeed::getAndIncrement)
+                    .takeWhile(seed -> seed < firstSeed + seedCount)
+                    .forEach(seed -> onResult.accept(runSeed(seed))));
   }
 
   public static SeedResult runSeed(long seed) {

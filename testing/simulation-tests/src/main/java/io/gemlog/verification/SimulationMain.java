@@ -5,7 +5,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 
 /** Runs a range of seeds on all cores, or replays one seed with a trace. */
 public final class SimulationMain {
@@ -53,10 +52,7 @@ public final class SimulationMain {
   private static int runSeeds(long firstSeed, long seedCount, PrintWriter output) {
     long startNanos = System.nanoTime();
     Summary summary = new Summary(output);
-    LongStream.range(firstSeed, firstSeed + seedCount)
-        .parallel()
-        .mapToObj(ClusterSimulation::runSeed)
-        .forEach(summary::addResult);
+    ClusterSimulation.runSeeds(firstSeed, seedCount, summary::addResult);
     summary.printCoverage();
     output.printf(
         "seedCount=%d failureCount=%d simulatedSeconds=%.0f wallSeconds=%.1f%n",

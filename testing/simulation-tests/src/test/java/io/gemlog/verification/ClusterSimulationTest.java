@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,15 +17,21 @@ class ClusterSimulationTest {
 
   @Test
   void keepsEveryInvariant() {
-    List<String> failures =
-        LongStream.range(0, SEED_COUNT)
-            .parallel()
-            .mapToObj(ClusterSimulation::runSeed)
-            .filter(result -> result.failure() != null)
-            .map(SeedResult::describe)
-            .toList();
+    Queue<String> failures = new ConcurrentLinkedQueue<>();
+    LongAdder resultCount = new LongAdder();
+
+    ClusterSimulation.runSeeds(
+        0,
+        SEED_COUNT,
+        result -> {
+          resultCount.increment();
+          if (result.failure() != null) {
+            failures.add(result.describe());
+          }
+        });
 
     assertThat(failures).isEmpty();
+    assertThat(resultCount.sum()).isEqualTo(SEED_COUNT);
   }
 
   @ParameterizedTest

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -32,22 +31,12 @@ public final class Simulation {
   /** More events than this at one instant show a loop that never lets time advance. */
   static final int MAX_EVENTS_PER_INSTANT = 1_000_000;
 
-  private record Event(long timeNanos, long sequence, Runnable action)
-      implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      int order = Long.compare(timeNanos, other.timeNanos);
-      return order != 0 ? order : Long.compare(sequence, other.sequence);
-    }
-  }
-
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final EventQueue events = new EventQueue();
   private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
   private final SplittableRandom random;
   private final SimulatedNetwork network;
   private @Nullable SimulatedMachine currentMachine;
   private long nowNanos;
-  private long eventCount;
   private int eventsAtInstant;
   private long traceHash;
 
@@ -98,7 +87,7 @@ public final class Simulation {
   }
 
   public void schedule(long delayNanos, Runnable action) {
-    events.add(new Event(nowNanos + Math.max(0, delayNanos), eventCount++, action));
+    events.addEvent(nowNanos + Math.max(0, delayNanos), action);
   }
 
   public void runFor(Duration duration) {
@@ -116,19 +105,19 @@ public final class Simulation {
   public boolean tryRunUntil(BooleanSupplier condition, Duration timeout) {
     long deadlineNanos = nowNanos + timeout.toNanos();
     while (!condition.getAsBoolean()) {
-      Event event = events.peek();
-      if (event == null || event.timeNanos > deadlineNanos) {
+      if (events.isEmpty() || events.getFirstTimeNanos() > deadlineNanos) {
         nowNanos = deadlineNanos;
         return false;
       }
-      events.remove();
-      eventsAtInstant = event.timeNanos == nowNanos ? eventsAtInstant + 1 : 0;
+      long timeNanos = events.getFirstTimeNanos();
+      Runnable action = events.removeFirst();
+      eventsAtInstant = timeNanos == nowNanos ? eventsAtInstant + 1 : 0;
       if (eventsAtInstant > MAX_EVENTS_PER_INSTANT) {
         throw new IllegalStateException("time does not advance at nowNanos=" + nowNanos);
       }
-      nowNanos = event.timeNanos;
+      nowNanos = timeNanos;
       addToTrace(nowNanos);
-      event.action.run();
+      action.run();
     }
     return true;
   }

@@ -14,6 +14,7 @@ import io.gemlog.verification.cluster.SimulatedCluster;
 import io.gemlog.verification.history.Append;
 import io.gemlog.verification.history.LogHistory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,11 +111,32 @@ public final class CopyLedger {
     return appends;
   }
 
+  /** Returns the appends of which one of the {@link #listHolders} satisfies {@code isSelected}. */
+  public List<AcknowledgedAppend> selectAppends(Predicate<Member> isSelected) {
+    Map<LogHistory, ShardConfiguration> completeByLog = new HashMap<>();
+    return appends.stream()
+        .filter(
+            append ->
+                listHolders(
+                        append,
+                        completeByLog.computeIfAbsent(
+                            append.log(), this::findCompleteConfiguration))
+                    .stream()
+                    .anyMatch(isSelected))
+        .toList();
+  }
+
   /** Returns the servers that P1 relies on for {@code append}. They follow a completed move. */
   public List<Member> listHolders(AcknowledgedAppend append) {
+    return listHolders(append, findCompleteConfiguration(append.log()));
+  }
 
-    int shard = monitor.getView().getShardMap().getShard(LogName.of(append.log().getName()));
-    ShardConfiguration complete = monitor.listConfigurationsSinceFullStrength(shard).getFirst();
+  private ShardConfiguration findCompleteConfiguration(LogHistory log) {
+    int shard = monitor.getView().getShardMap().getShard(LogName.of(log.getName()));
+    return monitor.listConfigurationsSinceFullStrength(shard).getFirst();
+  }
+
+  private static List<Member> listHolders(AcknowledgedAppend append, ShardConfiguration complete) {
     return complete.version() > append.configuration().version()
         ? complete.members()
         : append.holders();

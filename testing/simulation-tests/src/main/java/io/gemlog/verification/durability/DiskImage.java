@@ -5,6 +5,7 @@ import static io.gemlog.verification.history.Invariant.P1_DURABILITY;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.shard.ChangeKey;
 import io.gemlog.protocol.shard.LostEntries;
@@ -66,6 +67,14 @@ public record DiskImage(ClusterNode server, Simulation simulation, Storage stora
       replica.commitNextRecord();
     }
     return replica;
+  }
+
+  /** Returns the same, or the replica of an ancestor if the disk lacks a split of {@code map}. */
+  public ShardStorage openReplica(int shard, ShardMap map) {
+    int parent = map.getAncestor(shard, /* earlierShardCount= */ shard);
+    return parent == shard || storage.getShards().contains(shard)
+        ? openReplica(shard)
+        : openReplica(parent, map);
   }
 
   /** Returns every entry that {@code replica} holds of the log {@code name}. */

@@ -37,15 +37,10 @@ public record HolderAudit(CopyLedger ledger, Predicate<Member> hasLostDisk) {
   private void checkPartition(ClusterNode server, int partition) {
     int id = Partitions.getId(server.getId(), partition);
     List<AcknowledgedAppend> expected =
-        ledger.getAppends().stream().filter(append -> isIntactHolder(id, append)).toList();
+        ledger.selectAppends(holder -> holder.serverId() == id && !hasLostDisk.test(holder));
     if (!expected.isEmpty()) {
       DiskImage.open(server, partition).ifPresent(image -> checkImage(image, expected));
     }
-  }
-
-  private boolean isIntactHolder(int id, AcknowledgedAppend append) {
-    return ledger.listHolders(append).stream()
-        .anyMatch(holder -> holder.serverId() == id && !hasLostDisk.test(holder));
   }
 
   private static void checkImage(DiskImage image, List<AcknowledgedAppend> expected) {

@@ -40,7 +40,9 @@ public record ReplicaAudit(SimulatedCluster cluster, List<LogHistory> logs) {
     if (shard.findMember(id) == null) {
       return;
     }
-    ShardStorage replica = image.openReplica(shard.shard());
+    // The controllers may decide a split at any time, and the members store it later.
+    ShardStorage replica =
+        image.openReplica(shard.shard(), cluster.getMonitor().getView().getShardMap());
     LogName name = LogName.of(log.getName());
     LogState state = replica.getLogState(name);
     List<Entry> entries = image.readEntries(replica, name);

@@ -71,7 +71,7 @@ public final class Append {
     List<Long> tags = new ArrayList<>();
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     for (int offset = 0; offset + 2 * Long.BYTES <= bytes.length; offset++) {
-      if (buffer.getLong(offset) == TAG_MARKER) {
+      if (bytes[offset] == (byte) (TAG_MARKER >>> 56) && buffer.getLong(offset) == TAG_MARKER) {
         tags.add(buffer.getLong(offset + Long.BYTES));
       }
     }
