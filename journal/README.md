@@ -50,6 +50,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Scaling to a fleet](fleet-scale.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The loss of a zone](zone-loss.md)
+- [Failure detection under noise](failure-detection-under-noise.md)
 - [Idle servers and idle shards](idle-servers.md)
 - [15,000 shards lose a server](mass-reconfiguration.md)
 

@@ -2,6 +2,10 @@
 
 The main job at full size: 402 servers, 16,080 shards and 2 million logs, under `fleet` at 150,000 appends/s and 2 million reads/s from 64 Java clients, beside 100,000 browser tabs with 30,000 edits/s.
 
+## The questions for the next full-size run
+
+The last two runs were on different machines, and could not be compared. 72 servers show neither the failed operations nor the 30 s after a zone's return. **On the same machines, do 402 servers carry the brief's load without a failed operation and within twice the bare save, and how long does a zone's pause delay a save, with `92e86470` and with this release?**
+
 ## Method
 
 There were 134 virtual machines of 4 AMD EPYC cores with three servers each, in three zones, three for the controllers and 64 for the generators. Their hosts are shared, and their speeds differ by up to a factor of two. Every packet passes through a tunnel on the machine's own cores. Settings were the defaults, with `-XX:MaxRAM` of 3.6 GiB, a log of collections and the caches of `cluster train`. The load rose 60 s after a cold start, and was measured from 130 s. Each figure is one run.

@@ -36,6 +36,35 @@ The servers are now the limit. Their machines had under 5% of their time idle in
 - **A narrower search for spare servers.** A server had logged the status of 57 peers in the median, where placement gives it 10, and each failed peer adds two to the search. Adding one instead changed nothing in the simulator: both had 22 peers, because a witness is a peer of the primary but not of the backup. It was not kept.
 - **Dropping repeated proposals by their contents** was not built. A proposal that waits for its turn finds its shard decided, which costs as little.
 
+## A silent zone is no noise
+
+With three zones, about half of a server's peers are in the lost one. A server with more than half there took itself for the one that is cut off, and waited for `sole-failure-timeout`. [Timeouts that grow with noise](failure-detection-under-noise.md) made all others wait too. And each failed peer added two servers to the search for witnesses, a third of which were in the lost zone and added two more.
+
+A server now recognizes that all its peers in one other zone are silent, on at least three hosts, while one in a third zone responds. Those peers keep the configured timeout, count for no majority, and are left out of the search. Our first version let any recently watched peer count as responding. A new witness starts to watch the lost target of its shard, so the zone kept seeming alive.
+
+| In the simulator | Before | Longer timeouts alone | With this |
+|---|--:|--:|--:|
+| 45 servers, just after a common stall of 380 ms: longest save | Under 0.7 s | 1.46 s | Under 0.7 s |
+| 27 servers on noisy hosts: p99; longest | 1.40; 1.85 s | 1.51; 1.81 s | 0.84; 1.14 s |
+
 ## The question for a small cluster
 
 The simulator shows no save above 3.5 s after a zone's return, with 27 or 63 servers on noisy hosts. It has no kernel, so it cannot show a full accept queue or TCP's backoff. **Which saves wait for 30 s on real machines, and for what?** 72 servers at the fleet's density should show it, if it does not depend on the size.
+
+They did not, on 24 machines with 12 for generators. The longest Java save of a pause was 0.59 s with `92e86470` and 0.57 s with the changes. At 1.7 times the fleet's density, and without reducing the load, it was 4.7 s, just after the return, when a profiler also started on two machines.
+
+They showed another tail. **A tab's longest save was 6.5 to 7.2 s in all three runs.** A tab tries the next server after 0.1, 0.4, 1.6 and 6.4 s, and one tab in 81 draws four paused servers in a row.
+
+## Long saves after the return
+
+The simulator shows them once a change of the view costs time: 6 to 18 µs for the sender and 100 to 300 for the receiver, so that 54 servers are as busy as 402. There are two mechanisms.
+
+1. Noise has removed two members of a shard, and the third is in the lost zone. The shard waits for the whole pause, and then for a recovery.
+2. The return is some 37,000 changes at full size. Servers that fall behind are removed for their silence, which adds more changes.
+
+Both begin with needless removals, so the longer timeouts help. Each pair is one seed, with more expensive changes from left to right.
+
+| Longest save after the return | | | |
+|---|--:|--:|--:|
+| Before | 11.3 s | 5.5 s | 7.0 s |
+| After | 1.9 s | 2.2 s | 3.2 s |

@@ -68,6 +68,9 @@ final class PeerHealth {
    */
   void discountPause(long pauseNanos, long nowNanos) {
     roundTripNanos = Math.min(nowNanos, roundTripNanos + pauseNanos);
+    if (firstReplyNanos != Long.MAX_VALUE) {
+      firstReplyNanos += pauseNanos;
+    }
     if (pauseNanos < getTimeoutNanos()) {
       recentDelayNanos = Math.max(recentDelayNanos, pauseNanos);
     }

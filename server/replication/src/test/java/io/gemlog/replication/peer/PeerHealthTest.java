@@ -54,6 +54,22 @@ class PeerHealthTest {
   }
 
   @Test
+  void ownPauseDoesNotLookLikeAFirewall() {
+    health.recordProbeReply(nowNanos);
+    long pauseNanos = TimeUnit.SECONDS.toNanos(8);
+    health.discountPause(pauseNanos, nowNanos + pauseNanos);
+
+    assertThat(health.recordProbeReply(nowNanos + pauseNanos + 1)).isFalse();
+  }
+
+  @Test
+  void delayThatOtherPeersShareExtendsTheTimeout() {
+    health.setCommonDelayNanos(TimeUnit.MILLISECONDS.toNanos(250));
+
+    assertSuspectedAfter(850);
+  }
+
+  @Test
   void frequentHeartbeatsDoNotShortenTheExtension() {
     receiveHeartbeats(1, 350);
     receiveHeartbeats(500, 2);
