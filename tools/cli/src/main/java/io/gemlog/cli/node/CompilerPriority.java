@@ -10,28 +10,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lowers the priority of C2 on a server of one core, once it has compiled the hot paths. Until then
- * it must not starve, and afterwards it would take a third of the core from each first flush or
- * failover. See single-core-server.jvm-options and journal/single-core-servers.md.
+ * Lowers the priority of C2. On a server of one core it first compiles the hot paths: until then it
+ * must not starve, and afterwards it would take a third of the core from each first flush or
+ * failover. The JVM's option would also lower C1, for which deoptimized code waits in the
+ * interpreter. See journal/single-core-servers.md and background-threads.md.
  */
 final class CompilerPriority {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompilerPriority.class);
   private static final Duration WARM_UP_CPU_TIME = Duration.ofSeconds(5);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
-  /** As CompilerThreadPriority in server.jvm-options. */
   private static final int NICE = 10;
 
   private CompilerPriority() {}
 
-  /** Does nothing if the process has several cores, or outside Linux. */
+  /** Does nothing outside Linux. */
   static void start() {
-    if (Runtime.getRuntime().availableProcessors() == 1
-        && Files.isDirectory(CoreSeparator.THREADS_DIRECTORY)) {
+    if (Files.isDirectory(CoreSeparator.THREADS_DIRECTORY)) {
+      Duration cpuTime =
+          Runtime.getRuntime().availableProcessors() == 1 ? WARM_UP_CPU_TIME : Duration.ZERO;
       Thread.ofPlatform()
           .name("compiler-priority")
           .daemon()
-          .start(() -> lowerAfterCpuTime("C2 Compiler", WARM_UP_CPU_TIME));
+          .start(() -> lowerAfterCpuTime("C2 Compiler", cpuTime));
     }
   }
 
@@ -39,7 +40,7 @@ final class CompilerPriority {
   static void lowerAfterCpuTime(String prefix, Duration cpuTime) {
     try {
       for (Path directory : findThreads(prefix)) {
-        while (readCpuNanos(directory) < cpuTime.toNanos()) {
+        while (cpuTime.isPositive() && readCpuNanos(directory) < cpuTime.toNanos()) {
           Thread.sleep(SAMPLE_INTERVAL);
         }
         ThreadScheduling.requestMinNice(CoreSeparator.parseThreadId(directory), NICE);
