@@ -35,6 +35,10 @@ public final class LaunchOptions {
   /** A server that shares the cores with other nodes sizes itself for this many. */
   private static final int MAX_SHARED_CORE_COUNT = 2;
 
+  // As in the gemlog script. Each event loop would otherwise make the collections more frequent.
+  private static final int YOUNG_MIB_PER_CORE = 128;
+  private static final int MAX_YOUNG_MIB = 1536;
+
   /** With more servers than this, and than two a core, the machine is <i>crowded</i>. */
   private static final int MAX_UNCROWDED_SERVERS = 16;
 
@@ -207,6 +211,9 @@ public final class LaunchOptions {
     }
     if (role == Role.SERVER && countCores(id) == 1) {
       options.addAll(readJvmOptions("single-core-server"));
+    } else if (role == Role.SERVER && cores.containsKey(id) && countCores(id) > 2) {
+      int youngMib = Math.min(YOUNG_MIB_PER_CORE * countCores(id), MAX_YOUNG_MIB);
+      options.add("-XX:MaxNewSize=" + youngMib + "m");
     }
     if (isCrowdedServer(id)) {
       options.removeIf(SELECTS_COLLECTOR);

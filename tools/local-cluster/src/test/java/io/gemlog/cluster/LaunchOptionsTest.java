@@ -22,9 +22,14 @@ class LaunchOptionsTest {
   }
 
   @Test
-  void onlyAServerOfOneCoreCompilesAtNormalPriority() {
-    assertThat(createServerCommand(List.of(0)))
-        .containsSubsequence("-XX:CompilerThreadPriority=10", "-XX:CompilerThreadPriority=0");
+  void theYoungGenerationGrowsWithMoreThanTwoCores() {
+    assertThat(createServerCommand(List.of(0, 1, 2, 3)))
+        .containsSubsequence("-XX:MaxNewSize=256m", "-XX:MaxNewSize=512m");
+  }
+
+  @Test
+  void onlyAServerOfOneCoreInlinesLess() {
+    assertThat(createServerCommand(List.of(0))).contains("-XX:FreqInlineSize=50");
     assertThat(createServerCommand(List.of(0, 1))).doesNotContain("-XX:FreqInlineSize=50");
   }
 
