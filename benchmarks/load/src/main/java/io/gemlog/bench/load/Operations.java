@@ -6,7 +6,6 @@ import io.gemlog.bench.driver.AppendOutcome;
 import io.gemlog.bench.result.Counter;
 import io.gemlog.bench.result.Latency;
 import io.gemlog.bench.workload.Workload;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -15,29 +14,20 @@ final class Operations {
   private final LoadContext context;
   private final Workload workload;
   private final RandomGenerator random;
-  private final int maxOutstanding;
-  private final LongAdder completedCount = new LongAdder();
-  private long issuedCount;
-
-  /** Saves summing {@link #completedCount}, whose cache lines other threads write, each time. */
-  private long cachedCompletedCount;
+  final OutstandingCount writes;
+  final OutstandingCount reads;
 
   Operations(LoadContext context, RandomGenerator random) {
     this.context = context;
     this.random = random;
     workload = context.workload();
-    maxOutstanding =
-        Math.ceilDiv(workload.generator().maxOutstanding(), workload.generator().threads());
+    int limit = Math.ceilDiv(workload.generator().maxOutstanding(), workload.generator().threads());
+    writes = new OutstandingCount(limit);
+    reads = new OutstandingCount(limit);
   }
 
   long countOutstanding() {
-    cachedCompletedCount = completedCount.sum();
-    return issuedCount - cachedCompletedCount;
-  }
-
-  boolean isAtLimit() {
-    return issuedCount - cachedCompletedCount >= maxOutstanding
-        && countOutstanding() >= maxOutstanding;
+    return writes.getCount() + reads.getCount();
   }
 
   void append(DrivenLog log, long dueNanos) {
@@ -49,7 +39,7 @@ final class Operations {
     }
     boolean conditional = random.nextDouble() < shape.conditionalShare();
     // Each log has one pacer, so this id is unique within the log.
-    long appendId = ++issuedCount;
+    long appendId = writes.recordStart();
     String name = checked.getName();
     byte[] payload =
         context
@@ -61,7 +51,7 @@ final class Operations {
         outcome -> {
           context.metrics().recordAppend(dueNanos, outcome);
           checked.checkAppend(pending, outcome);
-          completedCount.increment();
+          writes.recordCompletion();
         };
     if (conditional) {
       context
@@ -78,7 +68,7 @@ final class Operations {
   private void trimIfDue(DrivenLog log) {
     long beforeEntryNumber = log.checked.beginTrim(workload.logs().retainedEntries());
     if (beforeEntryNumber > 1) {
-      issuedCount++;
+      writes.recordStart();
       context
           .getFullDriver()
           .trim(log.writerIndex, log.checked.getName(), beforeEntryNumber)
@@ -87,7 +77,7 @@ final class Operations {
                 if (failure != null) {
                   context.metrics().recordError(Counter.OTHER_ERRORS, failure.toString());
                 }
-                completedCount.increment();
+                writes.recordCompletion();
               });
     }
   }
@@ -107,7 +97,7 @@ final class Operations {
   }
 
   private void read(CheckedLog log, long fromEntryNumber, int maxEntries, long dueNanos) {
-    issuedCount++;
+    reads.recordStart();
     long knownLast = log.getKnownLast();
     context
         .getFullDriver()
@@ -120,7 +110,7 @@ final class Operations {
               } else {
                 context.metrics().recordError(Counter.OTHER_ERRORS, failure.toString());
               }
-              completedCount.increment();
+              reads.recordCompletion();
             });
   }
 

@@ -64,32 +64,44 @@ final class Pacer implements Runnable {
 
   @Override
   public void run() {
-    double burstsPerAppend = 1 / appends.burstLength();
-    double arrivalsPerAppend = burstsPerAppend + reads.tailPerAppend() + reads.historyPerAppend();
-    double arrivalRate = appendRate * arrivalsPerAppend;
-    long arrivalNanos = sampleNextArrival(startNanos, arrivalRate);
+    double burstRate = appendRate / appends.burstLength();
+    double readsPerAppend = reads.tailPerAppend() + reads.historyPerAppend();
+    long burstNanos = sampleNextArrival(startNanos, burstRate);
+    long readNanos = sampleNextArrival(startNanos, appendRate * readsPerAppend);
     long churnNanos = startNanos + sampleGapNanos(population.getChurnRate());
     while (!stopped) {
       Continuation continuation = continuations.peek();
-      if (churnNanos - arrivalNanos < 0 && churnNanos - System.nanoTime() <= 0) {
+      boolean continuesBurst = continuation != null && continuation.dueNanos - burstNanos <= 0;
+      long appendNanos = continuesBurst ? continuations.element().dueNanos : burstNanos;
+      long nowNanos = System.nanoTime();
+      if (churnNanos - appendNanos < 0 && churnNanos - nowNanos <= 0) {
         population.replaceActiveLog();
         churnNanos += sampleGapNanos(population.getChurnRate());
-      } else if (continuation != null && continuation.dueNanos - arrivalNanos <= 0) {
-        if (waitUntilDue(continuation.dueNanos)) {
-          appendInBurst(continuations.remove().log, continuation.dueNanos);
+      } else if (isReadNext(readNanos, appendNanos, nowNanos)) {
+        if (waitUntilDue(readNanos, operations.reads)) {
+          if (random.nextDouble(readsPerAppend) < reads.tailPerAppend()) {
+            operations.readTail(population.selectLog(), readNanos);
+          } else {
+            operations.readHistory(population.selectLog(), readNanos);
+          }
+          readNanos = sampleNextArrival(readNanos, appendRate * readsPerAppend);
         }
-      } else if (waitUntilDue(arrivalNanos)) {
-        double point = random.nextDouble(arrivalsPerAppend);
-        if (point < burstsPerAppend) {
-          appendInBurst(population.selectLog(), arrivalNanos);
-        } else if (point < burstsPerAppend + reads.tailPerAppend()) {
-          operations.readTail(population.selectLog(), arrivalNanos);
+      } else if (waitUntilDue(appendNanos, operations.writes)) {
+        if (continuesBurst) {
+          appendInBurst(continuations.remove().log, appendNanos);
         } else {
-          operations.readHistory(population.selectLog(), arrivalNanos);
+          appendInBurst(population.selectLog(), appendNanos);
+          burstNanos = sampleNextArrival(burstNanos, burstRate);
         }
-        arrivalNanos = sampleNextArrival(arrivalNanos, arrivalRate);
       }
     }
+  }
+
+  /** Editors do not wait for readers, so a due append passes the reads that are late. */
+  private boolean isReadNext(long readNanos, long appendNanos, long nowNanos) {
+    return readNanos - appendNanos < 0
+        && (operations.writes.isAtLimit()
+            || (appendNanos - nowNanos > 0 && !operations.reads.isAtLimit()));
   }
 
   /** Burst lengths are geometric, and the gaps within a burst exponential. */
@@ -102,13 +114,13 @@ final class Pacer implements Runnable {
   }
 
   /** Returns false if the wait must go on, which lets the caller notice a stop. */
-  private boolean waitUntilDue(long dueNanos) {
+  private boolean waitUntilDue(long dueNanos, OutstandingCount outstanding) {
     long remainingNanos = dueNanos - System.nanoTime();
     if (remainingNanos > SPIN_NANOS) {
       LockSupport.parkNanos(Math.min(remainingNanos - SPIN_NANOS, MAX_PARK_NANOS));
       return false;
     }
-    if (operations.isAtLimit()) {
+    if (outstanding.isAtLimit()) {
       LockSupport.parkNanos(LIMIT_PARK_NANOS);
       return false;
     }

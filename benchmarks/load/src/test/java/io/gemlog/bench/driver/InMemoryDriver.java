@@ -35,6 +35,7 @@ public final class InMemoryDriver implements FullDriver {
 
   private static final int DEFECT_PERIOD = 50;
 
+  private volatile CompletableFuture<?> readRelease = CompletableFuture.completedFuture(true);
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
   private final Map<String, Log> logs = new HashMap<>();
   private final AtomicInteger restartCount = new AtomicInteger();
@@ -55,6 +56,11 @@ public final class InMemoryDriver implements FullDriver {
   /** Delays every answer until {@code release} completes. */
   public void blockUntil(CompletableFuture<?> release) {
     thread.execute(release::join);
+  }
+
+  /** Delays the answers to reads until {@code release} completes. */
+  public void blockReadsUntil(CompletableFuture<?> release) {
+    readRelease = release;
   }
 
   public int countTrimmedLogs() {
@@ -130,8 +136,8 @@ public final class InMemoryDriver implements FullDriver {
 
   @Override
   public CompletableFuture<LogSlice> read(int clientIndex, String name, long from, int maxEntries) {
-    return CompletableFuture.supplyAsync(
-        () -> {
+    return readRelease.thenApplyAsync(
+        _ -> {
           Log log = getLog(name);
           int last = Math.max(0, log.entries.size() - (isTriggered(Defect.STALE_READ) ? 1 : 0));
           long first = Math.max(log.first, from == 0 ? last - maxEntries + 1 : from);

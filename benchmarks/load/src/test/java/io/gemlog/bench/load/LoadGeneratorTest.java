@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -117,6 +118,27 @@ class LoadGeneratorTest {
     RunResult result = runLoad(loadSmall("append-only", Map.of()), Partition.ALL, defect);
 
     assertThat(result.violationCount()).isPositive();
+  }
+
+  @Test
+  @Timeout(60)
+  void appendsContinueWhileTheReadsAreAtTheirLimit() throws Exception {
+    Workload workload = loadSmall("gemline", Map.of("generator.maxOutstanding", "2"));
+    try (LoadGenerator generator = LoadGenerator.prepare(driver, workload, Partition.ALL, 1)) {
+      CompletableFuture<Void> release = new CompletableFuture<>();
+      driver.blockReadsUntil(release);
+      generator.startLoad(1000, Duration.ZERO);
+      long readCount = 0;
+      for (long appendCount = 0; appendCount < 200; Thread.sleep(10)) {
+        Interval interval = generator.getMetrics().collectInterval();
+        appendCount += interval.getCount(Latency.APPEND);
+        readCount += interval.getCount(Latency.READ);
+      }
+      release.complete(null);
+      generator.stopLoad();
+
+      assertThat(readCount).isZero();
+    }
   }
 
   @Test
