@@ -369,6 +369,7 @@ final class Leader {
     suspensions.sendVerdicts(connection);
     registrations.recordReport(serverId, connection);
     planner.recordLoads(serverId, report.loads());
+    suspensions.recordLoads(serverId, report.loads());
     splits.recordReport(report);
     if (ServerRules.isUrgent(state, report)) {
       routineReports.remove(serverId);

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  * @param usablePeers returns the peers with which a server could continue a shard
  */
 record SuspensionPlanner(
-    ClusterState state, ShardIndex index, Function<Member, List<Member>> usablePeers) {
+    ClusterState state,
+    ShardIndex index,
+    SuccessorSelector successors,
+    Function<Member, List<Member>> usablePeers) {
   /**
    * A larger decision would occupy the leader past its election timeout. The next one continues.
    */
@@ -170,7 +173,9 @@ record SuspensionPlanner(
       return null;
     }
     Member primary =
-        suspect.equals(current.getPrimary()) ? current.selectSuccessor() : current.getPrimary();
+        suspect.equals(current.getPrimary())
+            ? successors.selectSuccessor(current)
+            : current.getPrimary();
     return planWithPrimary(current, primary, members, witnesses, reason);
   }
 

@@ -8,6 +8,7 @@ import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.message.ControlMessage.PeerObservation;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.ControlMessage.RequestObservation;
+import io.gemlog.protocol.message.ControlMessage.ShardLoad;
 import io.gemlog.protocol.message.ControlMessage.SlowServers;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.DeferredTask;
@@ -41,6 +42,7 @@ final class Suspensions {
   private final EventLoop loop;
   private final ClusterState state;
   private final ShardIndex shardIndex;
+  private final SuccessorSelector successors;
   private final CommandQueue commands;
   private final Liveness liveness;
   private final FailurePolicy policy = new FailurePolicy();
@@ -72,6 +74,7 @@ final class Suspensions {
     this.loop = loop;
     this.state = state;
     this.shardIndex = new ShardIndex(state.getView());
+    this.successors = new SuccessorSelector(state.getView());
     this.commands = commands;
     this.liveness = liveness;
     this.thirdCopies =
@@ -90,6 +93,10 @@ final class Suspensions {
         loop.schedule(Math.max(VERDICT_INTERVAL_NANOS, scaledNanos), verdictTask);
       }
     }
+  }
+
+  void recordLoads(int serverId, List<ShardLoad> loads) {
+    successors.recordLoads(serverId, loads);
   }
 
   /** Repeats the verdicts, which a server that has reconnected may have missed. */
@@ -144,6 +151,7 @@ final class Suspensions {
     return new SuspensionPlanner(
         state,
         shardIndex,
+        successors,
         primary ->
             usablePeers.computeIfAbsent(
                 primary,
