@@ -67,7 +67,8 @@ final class LoopThread implements FairExecutor {
     this.transport = transport;
     fairScheduler =
         new FairScheduler(
-            () -> System.nanoTime() + flushNanos * clientFlushes.size(), this::serveNodesIfDue);
+            () -> System.nanoTime() + flushNanos * clientFlushes.size(),
+            this::serveNodesAndTimersIfDue);
     // Netty's buffer pool has a thread-local cache only on this kind of thread.
     thread = new FastThreadLocalThread(this::runUntilStopped, name);
     thread.setDaemon(true);
@@ -244,13 +245,22 @@ final class LoopThread implements FairExecutor {
     }
   }
 
+  /** Only outside Netty's callbacks. The timers follow the input, which may end their timeouts. */
+  private void serveNodesAndTimersIfDue() {
+    if (nodeConnections.isReadDue()) {
+      nodeConnections.readConnections(transport);
+      nettyLoop.runNonBlockingTasks(FairScheduler.QUANTUM_NANOS);
+      serveNodes();
+    }
+  }
+
   /** A flush that is requested meanwhile waits for the next iteration. */
   private void flushClients() {
     for (int count = clientFlushes.size(); count > 0 && !stopped; count--) {
       long startNanos = System.nanoTime();
       clientFlushes.remove().run();
       flushNanos += (System.nanoTime() - startNanos - flushNanos) / FLUSH_SMOOTHING;
-      serveNodesIfDue();
+      serveNodesAndTimersIfDue();
     }
     runFlushes();
   }

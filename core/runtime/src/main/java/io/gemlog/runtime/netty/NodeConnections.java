@@ -1,8 +1,10 @@
 package io.gemlog.runtime.netty;
 
+import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections of one loop to other nodes, which it also reads between its tasks for clients. A
@@ -16,11 +18,16 @@ final class NodeConnections {
   private static final long INTERVAL_NANOS_PER_CONNECTION = TimeUnit.MICROSECONDS.toNanos(20);
 
   private final List<NettyConnection> connections = new ArrayList<>();
+  private @Nullable Channel datagramChannel;
   private long lastReadNanos;
 
   void addConnection(NettyConnection connection) {
     connections.removeIf(NettyConnection::isClosed);
     connections.add(connection);
+  }
+
+  void setDatagramChannel(Channel channel) {
+    datagramChannel = channel;
   }
 
   /** Starts the next interval. */
@@ -38,6 +45,9 @@ final class NodeConnections {
     // A handler may add or remove connections. The selector reports any that this skips.
     for (int index = 0; index < connections.size(); index++) {
       connections.get(index).readInput(transport);
+    }
+    if (datagramChannel != null && datagramChannel.isOpen()) {
+      transport.readChannel(datagramChannel);
     }
   }
 }

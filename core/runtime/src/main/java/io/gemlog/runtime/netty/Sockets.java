@@ -122,6 +122,7 @@ final class Sockets {
             .maxMessagesPerRead(MAX_DATAGRAMS_PER_ITERATION));
     config.setOption(ChannelOption.SO_RCVBUF, DATAGRAM_SOCKET_BUFFER_BYTES);
     bindChannel(channel, "UDP", address, handler);
+    loop.nodeConnections.setDatagramChannel(channel);
     int bufferBytes = config.getOption(ChannelOption.SO_RCVBUF);
     if (bufferBytes < DATAGRAM_SOCKET_BUFFER_BYTES) {
       LoggerFactory.getLogger(Sockets.class)

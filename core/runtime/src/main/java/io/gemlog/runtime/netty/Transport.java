@@ -46,7 +46,7 @@ enum Transport {
     return this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  /** Does what the selector does for a readable stream {@code channel}, which may be empty. */
+  /** Does what the selector does for a readable {@code channel}, which may be empty. */
   void readChannel(Channel channel) {
     if (this == EPOLL) {
       ((IoHandle) channel.unsafe()).handle(null, (EpollIoEvent) () -> EpollIoOps.EPOLLIN);

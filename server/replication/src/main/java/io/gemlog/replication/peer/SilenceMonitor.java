@@ -32,12 +32,13 @@ public final class SilenceMonitor {
 
   /**
    * It is also at least this multiple of the ticks' mean lateness beyond {@link
-   * #NORMAL_LATENESS_NANOS}, which grows as the loop saturates. A server without spare capacity
-   * cannot take over a peer's load. See journal/suspensions-near-saturation.md.
+   * #NORMAL_LATENESS_NANOS}, which grows while the loop waits for a core. A server on such a
+   * machine cannot take over a peer's load. See journal/saves-first.md.
    */
   private static final int LATENESS_FACTOR = 120;
 
-  private static final long NORMAL_LATENESS_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  /** A saturated loop that has its core stays below this. */
+  private static final long NORMAL_LATENESS_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
 
   /** The number of ticks over which their lateness is averaged. */
   private static final int LATENESS_SMOOTHING = 256;
@@ -51,6 +52,9 @@ public final class SilenceMonitor {
   /** Between later repetitions. The leader forgets a report after 25 ms. */
   private static final long REPEAT_INTERVAL_NANOS = 5 * TICK_NANOS;
 
+  /** A ping waits for this fraction of what noise has added to the threshold. */
+  private static final int PING_DELAY_DIVISOR = 3;
+
   private final EventLoop loop;
   private final ReplicationSettings settings;
   private final Member self;
@@ -60,6 +64,8 @@ public final class SilenceMonitor {
   private boolean ticking;
   private long lastTickNanos;
   private long meanLatenessNanos;
+  private long pingDelayNanos = TICK_NANOS;
+  private long nextPingDelayUpdateNanos = Long.MIN_VALUE;
   private boolean hasReportedSilence;
 
   /** When the first of the consecutive observations with a silent peer was sent. */
@@ -115,6 +121,7 @@ public final class SilenceMonitor {
     long latenessNanos = nowNanos - lastTickNanos - pauseNanos - TICK_NANOS;
     meanLatenessNanos += (latenessNanos - meanLatenessNanos) / LATENESS_SMOOTHING;
     ticking = false;
+    updatePingDelay(nowNanos);
     for (Peer peer : peers.getWatchedPeers()) {
       // From the failure timeout on, the members propose by themselves.
       if (peer.silence.isWaiting()
@@ -140,8 +147,18 @@ public final class SilenceMonitor {
   private void measureSilence(Peer peer, long nowNanos, long pauseNanos) {
     long previousNanos = peer.silence.getSilenceNanos();
     peer.silence.update(nowNanos, pauseNanos, peer.getReceivedBytes());
-    if (previousNanos < TICK_NANOS && peer.silence.getSilenceNanos() >= TICK_NANOS) {
+    if (previousNanos < pingDelayNanos && peer.silence.getSilenceNanos() >= pingDelayNanos) {
       peer.requestClockReading();
+    }
+  }
+
+  /** Under a raised threshold, most responses take over a tick, and each would cost a ping. */
+  private void updatePingDelay(long nowNanos) {
+    if (nowNanos >= nextPingDelayUpdateNanos && !peers.getWatchedPeers().isEmpty()) {
+      nextPingDelayUpdateNanos = nowNanos + settings.getHeartbeatIntervalNanos();
+      long excessNanos =
+          computeSharedThresholdNanos(nowNanos) - settings.minSuspensionTimeoutNanos();
+      pingDelayNanos = TICK_NANOS + Math.max(0, excessNanos) / PING_DELAY_DIVISOR;
     }
   }
 
