@@ -29,6 +29,10 @@ final class FairScheduler {
   static final long MIN_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   static final long MAX_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** With few clients, the limit is at most this multiple of the time of their flushes. */
+  static final int MAX_FLUSH_FACTOR = 12;
+
   static final long LIMIT_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   /** What deliveries and reads get together, however long the rest of the iteration is. */
@@ -100,15 +104,18 @@ final class FairScheduler {
    * Runs the tasks of one iteration. Of the time that writes leave, each later queue leaves a
    * quarter to those after it. The backlog runs for at most as long as the rest of the iteration
    * took, so a long task delays a quiet loop little, and gets its share of a busy one.
+   *
+   * @param flushNanos how long the flushes to clients took in the previous iteration
    */
-  void runSlice() {
+  void runSlice(long flushNanos) {
     inputStarted = false;
     if (!hasTasks()) {
       return;
     }
     boolean hadBacklog = !backlog.isEmpty();
     long nowNanos = runTasks(writeTasks, clock.getAsLong(), MAX_WRITE_NANOS);
-    long budgetNanos = Math.max(MIN_BUDGET_NANOS, limitNanos - (nowNanos - sliceEndNanos));
+    long iterationNanos = Math.min(limitNanos, MAX_FLUSH_FACTOR * flushNanos);
+    long budgetNanos = Math.max(MIN_BUDGET_NANOS, iterationNanos - (nowNanos - sliceEndNanos));
     long endNanos = nowNanos + budgetNanos;
     long reservedNanos = hadBacklog || !readTasks.isEmpty() ? budgetNanos / 4 : 0;
     nowNanos = runTasks(deliveryTasks, nowNanos, budgetNanos - reservedNanos);

@@ -56,6 +56,8 @@ final class LoopThread implements FairExecutor {
   /** The mean time of a write to a client's socket, which the task that causes one is charged. */
   private long flushNanos;
 
+  private int lastFlushCount;
+
   private long extendedEndNanos = System.nanoTime();
 
   private final Object externalTasksLock = new Object();
@@ -214,7 +216,7 @@ final class LoopThread implements FairExecutor {
     }
     serveNodes();
     if (!stopped) {
-      fairScheduler.runSlice();
+      fairScheduler.runSlice(flushNanos * lastFlushCount);
     }
     runTasks();
     runFlushes();
@@ -256,7 +258,8 @@ final class LoopThread implements FairExecutor {
 
   /** A flush that is requested meanwhile waits for the next iteration. */
   private void flushClients() {
-    for (int count = clientFlushes.size(); count > 0 && !stopped; count--) {
+    lastFlushCount = clientFlushes.size();
+    for (int count = lastFlushCount; count > 0 && !stopped; count--) {
       long startNanos = System.nanoTime();
       clientFlushes.remove().run();
       flushNanos += (System.nanoTime() - startNanos - flushNanos) / FLUSH_SMOOTHING;

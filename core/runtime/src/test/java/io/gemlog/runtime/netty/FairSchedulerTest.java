@@ -24,6 +24,7 @@ class FairSchedulerTest {
   /** Overflows in the first quantum, as {@link System#nanoTime} may. */
   private long nowNanos = Long.MAX_VALUE - QUANTUM_NANOS / 2;
 
+  private long flushNanos = MAX_LIMIT_NANOS;
   private final List<Long> listenerTimes = new ArrayList<>();
   private final FairScheduler scheduler =
       new FairScheduler(() -> nowNanos, () -> listenerTimes.add(nowNanos));
@@ -86,6 +87,14 @@ class FairSchedulerTest {
     }
     addTasks(READ, 1000);
     assertThat(runSliceAfter(0)).hasSize(QUANTA_PER_SLICE);
+  }
+
+  @Test
+  void iterationsStayShortWithoutFlushesToAmortize() {
+    flushNanos = 0;
+    addTasks(DELIVERY, 1000);
+
+    assertThat(runSliceAfter(0)).hasSize((int) (MIN_BUDGET_NANOS / QUANTUM_NANOS));
   }
 
   @Test
@@ -165,7 +174,7 @@ class FairSchedulerTest {
     nowNanos++;
     assertThat(scheduler.shouldYield()).isTrue();
 
-    scheduler.runSlice();
+    scheduler.runSlice(flushNanos);
     scheduler.startInput();
     assertThat(scheduler.shouldYield()).isFalse();
   }
@@ -202,7 +211,7 @@ class FairSchedulerTest {
   private List<Object> runSliceAfter(long delayNanos) {
     nowNanos += delayNanos;
     executedTaskIds.clear();
-    scheduler.runSlice();
+    scheduler.runSlice(flushNanos);
     return List.copyOf(executedTaskIds);
   }
 }

@@ -35,7 +35,7 @@ public final class SilenceMonitor {
    * #NORMAL_LATENESS_NANOS}, which grows while the loop waits for a core. A server on such a
    * machine cannot take over a peer's load. See journal/saves-first.md.
    */
-  private static final int LATENESS_FACTOR = 120;
+  private static final int LATENESS_FACTOR = 300;
 
   /** A saturated loop that has its core stays below this. */
   private static final long NORMAL_LATENESS_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
