@@ -2,6 +2,7 @@ package io.gemlog.runtime.netty;
 
 import io.gemlog.runtime.FairExecutor.Priority;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -20,6 +21,8 @@ final class FairScheduler {
   static final long INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   static final long QUANTUM_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  /** Writes and held input get this, or as long as the sockets took, if that is more. */
   static final long MAX_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /**
@@ -38,21 +41,24 @@ final class FairScheduler {
   /** What deliveries and reads get together, however long the rest of the iteration is. */
   static final long MIN_BUDGET_NANOS = 4 * QUANTUM_NANOS;
 
+  private static final int RESERVE_DIVISOR = 4;
+
   private final LongSupplier clock;
   private final Runnable taskListener;
   private final Queue<Runnable> writeTasks = new ArrayDeque<>();
-  private final Queue<Runnable> deliveryTasks = new ArrayDeque<>();
-  private final Queue<Runnable> readTasks = new ArrayDeque<>();
 
   /**
-   * The deliveries and reads that have used a whole quantum. Behind thousands of short tasks they
-   * would starve, and among them they would make the iterations of a quiet loop long.
+   * For deliveries and then for reads: the new tasks, and the <i>backlog</i> of those that have
+   * used a whole quantum. Behind thousands of short tasks these would starve, and among them they
+   * would make the iterations of a quiet loop long.
    */
-  private final Queue<Runnable> backlog = new ArrayDeque<>();
+  private final List<Queue<Runnable>> queues =
+      List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
 
   private @Nullable Runnable runningTask;
   private boolean inputStarted;
 
+  private long inputStartNanos;
   private long quantumEndNanos;
   private long sliceEndNanos;
   private long listenerNanos;
@@ -72,18 +78,23 @@ final class FairScheduler {
   void addTask(Priority priority, Runnable task) {
     if (priority == Priority.WRITE) {
       writeTasks.add(task);
-    } else if (task.equals(runningTask)) {
-      backlog.add(task);
     } else {
-      (priority == Priority.DELIVERY ? deliveryTasks : readTasks).add(task);
+      int index = (priority == Priority.DELIVERY ? 0 : 2) + (task.equals(runningTask) ? 1 : 0);
+      queues.get(index).add(task);
     }
   }
 
   boolean hasTasks() {
-    return !(writeTasks.isEmpty()
-        && deliveryTasks.isEmpty()
-        && readTasks.isEmpty()
-        && backlog.isEmpty());
+    return !writeTasks.isEmpty() || findWaitingQueues() != 0;
+  }
+
+  /** Returns a bit for each of the {@link #queues} that has a task. */
+  private int findWaitingQueues() {
+    int bits = 0;
+    for (int index = 0; index < queues.size(); index++) {
+      bits |= queues.get(index).isEmpty() ? 0 : 1 << index;
+    }
+    return bits;
   }
 
   /**
@@ -92,7 +103,8 @@ final class FairScheduler {
   void startInput() {
     if (!inputStarted) {
       inputStarted = true;
-      quantumEndNanos = clock.getAsLong() + INPUT_NANOS;
+      inputStartNanos = clock.getAsLong();
+      quantumEndNanos = inputStartNanos + INPUT_NANOS;
     }
   }
 
@@ -102,28 +114,33 @@ final class FairScheduler {
 
   /**
    * Runs the tasks of one iteration. Of the time that writes leave, each later queue leaves a
-   * quarter to those after it. The backlog runs for at most as long as the rest of the iteration
+   * quarter to those after it. A backlog runs for at most as long as the rest of the iteration
    * took, so a long task delays a quiet loop little, and gets its share of a busy one.
    *
    * @param flushNanos how long the flushes to clients took in the previous iteration
    */
   void runSlice(long flushNanos) {
+    boolean hadInput = inputStarted;
     inputStarted = false;
     if (!hasTasks()) {
       return;
     }
-    boolean hadBacklog = !backlog.isEmpty();
-    long nowNanos = runTasks(writeTasks, clock.getAsLong(), MAX_WRITE_NANOS);
+    long nowNanos = clock.getAsLong();
+    long inputNanos = hadInput ? nowNanos - inputStartNanos : 0;
+    nowNanos = runTasks(writeTasks, nowNanos, Math.max(MAX_WRITE_NANOS, inputNanos));
     long iterationNanos = Math.min(limitNanos, MAX_FLUSH_FACTOR * flushNanos);
-    long budgetNanos = Math.max(MIN_BUDGET_NANOS, iterationNanos - (nowNanos - sliceEndNanos));
-    long endNanos = nowNanos + budgetNanos;
-    long reservedNanos = hadBacklog || !readTasks.isEmpty() ? budgetNanos / 4 : 0;
-    nowNanos = runTasks(deliveryTasks, nowNanos, budgetNanos - reservedNanos);
-    reservedNanos = hadBacklog ? (endNanos - nowNanos) / 4 : 0;
-    nowNanos = runTasks(readTasks, nowNanos, endNanos - nowNanos - reservedNanos);
-    if (hadBacklog) {
-      nowNanos =
-          runTasks(backlog, nowNanos, Math.min(endNanos - nowNanos, nowNanos - sliceEndNanos));
+    long endNanos =
+        nowNanos + Math.max(MIN_BUDGET_NANOS, iterationNanos - (nowNanos - sliceEndNanos));
+    int waitingQueues = findWaitingQueues();
+    for (int index = 0; index < queues.size(); index++) {
+      long budgetNanos = endNanos - nowNanos;
+      budgetNanos -= waitingQueues >>> (index + 1) == 0 ? 0 : budgetNanos / RESERVE_DIVISOR;
+      if (index % 2 == 0) {
+        nowNanos = runTasks(queues.get(index), nowNanos, budgetNanos);
+      } else if ((waitingQueues >>> index & 1) != 0) {
+        budgetNanos = Math.min(budgetNanos, nowNanos - sliceEndNanos);
+        nowNanos = runTasks(queues.get(index), nowNanos, budgetNanos);
+      }
     }
     sliceEndNanos = nowNanos;
     long stepNanos = nowNanos - endNanos >= 0 ? LIMIT_STEP_NANOS : -LIMIT_STEP_NANOS;

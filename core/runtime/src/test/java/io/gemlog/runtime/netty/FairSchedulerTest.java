@@ -98,6 +98,26 @@ class FairSchedulerTest {
   }
 
   @Test
+  void longDeliveryDoesNotShareTheTimeOfLongReads() {
+    IntStream.range(1, 64).forEach(taskId -> addInfiniteTask(READ, taskId));
+    addInfiniteTask(0);
+    IntStream.range(0, 20).forEach(index -> runSliceAfter(0));
+
+    List<Object> slice = runSliceAfter(MIN_LIMIT_NANOS / 2);
+
+    assertThat(frequency(slice, 0)).isGreaterThan(slice.size() / 2);
+    assertThat(slice.getLast()).isNotEqualTo(0);
+  }
+
+  @Test
+  void heldInputGetsAsMuchTimeAsTheSocketsTook() {
+    addTasks(WRITE, 1000);
+    scheduler.startInput();
+
+    assertThat(runSliceAfter(100 * QUANTUM_NANOS)).hasSize(100);
+  }
+
+  @Test
   void callsTheListenerOnceForEachQuantumOfShortTasks() {
     IntStream.range(0, 40)
         .forEach(index -> scheduler.addTask(DELIVERY, () -> nowNanos += QUANTUM_NANOS / 10));
@@ -193,8 +213,12 @@ class FairSchedulerTest {
 
   /** Adds a task that uses each quantum fully, and then submits itself again. */
   private void addInfiniteTask(int taskId) {
+    addInfiniteTask(DELIVERY, taskId);
+  }
+
+  private void addInfiniteTask(Priority priority, int taskId) {
     scheduler.addTask(
-        DELIVERY,
+        priority,
         new Runnable() {
           @Override
           public void run() {
@@ -202,7 +226,7 @@ class FairSchedulerTest {
             while (!scheduler.shouldYield()) {
               nowNanos += QUANTUM_NANOS / 10;
             }
-            scheduler.addTask(DELIVERY, this);
+            scheduler.addTask(priority, this);
           }
         });
   }
