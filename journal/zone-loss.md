@@ -45,7 +45,7 @@ A server now recognizes that all its peers in one other zone are silent, on at l
 | In the simulator | Before | Longer timeouts alone | With this |
 |---|--:|--:|--:|
 | 45 servers, just after a common stall of 380 ms: longest save | Under 0.7 s | 1.46 s | Under 0.7 s |
-| 27 servers on noisy hosts: p99; longest | 1.40; 1.85 s | 1.51; 1.81 s | 0.84; 1.14 s |
+| 27 servers on noisy hosts: p99; longest | 1.40; 1.85 s | 1.51; 1.81 s | 0.73; 1.12 s |
 
 ## The question for a small cluster
 
