@@ -52,4 +52,4 @@ With one lost view enough, every start before a volume is mounted would need `ad
 
 After a reboot of several controllers, the shards of one lost disk need `admin reopen --all`, also after `declare-lost`, and any other stopped server blocks them until it starts or is declared lost. Crashes, and reboots of servers or of one controller at a time, cause no such wait. Six scenarios that expected service there now run the advised command. `Register`, `StoredView` and the records of servers and shards gain fields.
 
-**Tests.** `LostViewsScenarioTest`, `MovedShardViewScenarioTest`; `reboots.pml` with `LOST=2` (706,997 states), and its rules `LOST_VIEW`, `ALL_VIEWS`, `EARLIER_VIEW` and `ALL_DISKS`.
+**Tests.** On real processes, both histories reused entry 2 before, and are refused now; after the late servers had started, `admin reopen` kept both entries. Two volumes that returned needed no operator. `RandomLostViewScenarioTest` failed in 3 of 60 seeds before, and passes 300. `LostViewsScenarioTest`, `MovedShardViewScenarioTest`; `reboots.pml` with `LOST=2` (706,997 states), and its rules `LOST_VIEW`, `ALL_VIEWS`, `EARLIER_VIEW` and `ALL_DISKS`.

@@ -47,6 +47,29 @@ final class MovedShardViewScenarioTest extends DiskExchangeScenario {
     assertThat(waitForBlockedShard().command()).isEqualTo("gemlog admin reopen 0");
   }
 
+  @Test
+  void anotherRebootOfTheControllersDoesNotEndTheWait() {
+    moveShardAndLosePrimary();
+
+    cluster.getControllers().forEach(this::powerOff);
+    startNodes(cluster.getControllers());
+    assertUnavailable();
+    startNodes(spares);
+
+    assertUnavailable();
+  }
+
+  @Test
+  void forcedRecoveryDoesNotForgetTheLostView() {
+    moveShardAndLosePrimary();
+    cluster.getControllers().subList(1, 3).forEach(this::wipe);
+    startNodes(cluster.getControllers());
+
+    awaitResult(cluster.getAdmin().forceRecovery());
+
+    assertUnavailable();
+  }
+
   private void moveShardAndLosePrimary() {
     List<ClusterNode> controllers = cluster.getControllers();
     List<Snapshot> oldDisks =
