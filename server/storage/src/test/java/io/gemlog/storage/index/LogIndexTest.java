@@ -82,7 +82,9 @@ class LogIndexTest {
           LogState state =
               new LogState(
                   true, 5, 9, PropertySummary.withPartialFlag(properties, number % 5 == 0));
-          return number % 4 == 3 ? state : LogStart.values()[number % 4].recordIn(state);
+          return number % 4 == 3
+              ? state
+              : List.of(LogStart.values()).get(number % 4).recordIn(state);
         };
     for (int offset : new int[] {1, 0}) {
       for (int number = 1; number <= 600; number++) {
