@@ -66,7 +66,7 @@ final class ClientSession implements ConnectionHandler {
   private final SessionPresence presence;
   private final SessionChangeWatches changeWatches;
 
-  private long pendingWriteBytes;
+  private final WriteUsage writeUsage = new WriteUsage();
   private Runnable closeListener = () -> {};
 
   /** The last write to each shard that a tenant rule has refused, or null if there was none. */
@@ -454,13 +454,8 @@ final class ClientSession implements ConnectionHandler {
     return clientId;
   }
 
-  /** Returns the memory of this connection's waiting and uncommitted writes. */
-  long getPendingWriteBytes() {
-    return pendingWriteBytes;
-  }
-
-  void addPendingWriteBytes(int bytes) {
-    pendingWriteBytes += bytes;
+  WriteUsage getWriteUsage() {
+    return writeUsage;
   }
 
   int getProtocolVersion() {

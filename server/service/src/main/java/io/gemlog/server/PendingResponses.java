@@ -118,6 +118,9 @@ final class PendingResponses {
       Response response = removeFirstResponse();
       int copyCount = response.retry() ? primary.getMinCopyCount() : primary.getCopyCount();
       services.metrics.add(Metric.SINGLE_COPY_WRITES_TOTAL, copyCount == 1 ? 1 : 0);
+      int minCreditBytes =
+          services.admission.getMinCreditBytes(
+              response.session().getWriteUsage(), response.bytes());
       WriteResult result =
           new WriteResult(
               response.requestId(),
@@ -126,7 +129,7 @@ final class PendingResponses {
               response.atLogStart(),
               response.firstRetainedNumber(),
               copyCount,
-              creditBytes.getAsInt(),
+              Math.max(creditBytes.getAsInt(), minCreditBytes),
               primary.getHistoryMark(),
               response.verdict(),
               response.fencingEpoch());

@@ -8,11 +8,13 @@ import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.replication.Primary;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.replication.ServerMetrics;
+import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.runtime.MemoryShare;
 import io.gemlog.runtime.NodeContext;
 import io.gemlog.runtime.Settings;
 import io.gemlog.storage.Storage;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,16 +22,28 @@ import org.jspecify.annotations.Nullable;
  * Divides a server's memory for client writes among its shards and clients. A window bounds the
  * uncommitted writes, which keeps the queues to the disk and the backups short. Further writes
  * wait, and credit bounds those. At the memory limit, which clients without credit can reach,
- * writes are refused. Owned by the loop. See journal/flow-control.md.
+ * writes are refused.
+ *
+ * <p>Small writes have a window of their own, which their connections share equally. Within that
+ * share a write is <em>light</em>, and waits for neither bulk writes nor a flush. Owned by the
+ * loop. See journal/admission-under-overload.md.
  */
 final class WriteAdmission {
   /** Roughly the heap that a write needs besides its name, properties and entries. */
   private static final int OVERHEAD_BYTES = 256;
 
+  /** The largest small write, and the least share of a connection. */
+  private static final int SMALL_BYTES = 4 << 10;
+
+  /** The largest share. A connection with more unacknowledged is importing small entries. */
+  private static final int MAX_SHARE_BYTES = 256 << 10;
+
   /**
-   * A connection with no more than this unacknowledged waits for neither the window nor a flush.
+   * While flushes are behind, small writes pass at one window a second, and this per connection.
    */
-  private static final int QUIET_BYTES = 4 << 10;
+  private static final int MAX_BYPASS_BYTES_PER_SECOND = 1 << 20;
+
+  private static final long MAX_BYPASS_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final int SHARD_DIVISOR = 4;
   private static final int WAITING_DIVISOR = 2;
@@ -47,6 +61,7 @@ final class WriteAdmission {
   final MemoryAccount pendingProperties;
 
   final ExpiryTimers expiryTimers;
+  private final EventLoop loop;
   private final Storage storage;
   private final ServerMetrics metrics;
   private final IntSupplier shardCount;
@@ -63,9 +78,13 @@ final class WriteAdmission {
 
   private int queueCount;
 
+  /** The connections that have pending small writes. */
+  private int smallWriterCount;
+
   /** {@code shardCount} returns the number of shards of which the server is the primary. */
   WriteAdmission(NodeContext node, Storage storage, ServerMetrics metrics, IntSupplier shardCount) {
     Settings settings = node.settings();
+    this.loop = node.loop();
     this.storage = storage;
     this.metrics = metrics;
     this.shardCount = shardCount;
@@ -86,16 +105,45 @@ final class WriteAdmission {
         + write.operation().estimateBytes();
   }
 
-  /**
-   * Returns why a write cannot be held in memory beside the {@code clientBytes} of its connection,
-   * or null.
-   */
-  @Nullable String findOverload(long clientBytes, int writeBytes, boolean waits) {
-    if (!pending.hasCapacity(writeBytes, clientBytes)) {
+  /** {@code addedBytes} is {@code writeBytes}, or 0 if {@code usage} includes the write. */
+  boolean isLight(WriteUsage usage, int writeBytes, int addedBytes) {
+    long smallBytes = usage.smallBytes + addedBytes;
+    return writeBytes <= SMALL_BYTES
+        && (smallBytes <= SMALL_BYTES
+            || (smallBytes <= getShareBytes()
+                && (!storage.isOverloaded()
+                    || usage.bypassEndNanos <= loop.getNanoTime() + MAX_BYPASS_BURST_NANOS)));
+  }
+
+  private int getShareBytes() {
+    return Math.clamp(windowBytes / Math.max(1, smallWriterCount), SMALL_BYTES, MAX_SHARE_BYTES);
+  }
+
+  /** Charges a write that is about to be processed. */
+  void recordAdmission(WriteUsage usage, int writeBytes) {
+    if (writeBytes <= SMALL_BYTES && storage.isOverloaded()) {
+      int bytesPerSecond =
+          Math.clamp(windowBytes / Math.max(1, smallWriterCount), 1, MAX_BYPASS_BYTES_PER_SECOND);
+      long nowNanos = loop.getNanoTime();
+      usage.bypassEndNanos =
+          Math.clamp(usage.bypassEndNanos, nowNanos, nowNanos + MAX_BYPASS_BURST_NANOS)
+              + TimeUnit.SECONDS.toNanos(writeBytes) / bytesPerSecond;
+    }
+  }
+
+  /** A light write may use the reserves of memory, whatever else its connection holds. */
+  private static long getHeldBytes(WriteUsage usage, boolean light) {
+    return light ? Math.min(usage.smallBytes, SMALL_BYTES) : usage.pendingBytes;
+  }
+
+  /** Returns why a new write cannot be held in memory, or null. */
+  @Nullable String findOverload(WriteUsage usage, int writeBytes, boolean waits) {
+    boolean light = isLight(usage, writeBytes, writeBytes);
+    if (!pending.hasCapacity(writeBytes, getHeldBytes(usage, light))) {
       return pending.describeRefusal(writeBytes);
     }
     long maxWaitingBytes = pending.getLimitBytes() / WAITING_DIVISOR;
-    return waits && waitingBytes > maxWaitingBytes && clientBytes + writeBytes > QUIET_BYTES
+    return waits && waitingBytes > maxWaitingBytes && !light
         ? "waitingBytes=" + waitingBytes + " of writes exceeds the limit of " + maxWaitingBytes
         : null;
   }
@@ -105,22 +153,24 @@ final class WriteAdmission {
    * equal share of one window, so a flooded one delays no other, and all compete for a second
    * window. Stalled shards count only against each other.
    */
-  @Nullable String findDelay(PendingResponses shard, long clientBytes, int writeBytes) {
+  @Nullable String findDelay(
+      PendingResponses shard, WriteUsage usage, int writeBytes, int addedBytes) {
     long shardBytes = shard.getPendingBytes();
-    boolean quiet = clientBytes + writeBytes <= QUIET_BYTES;
-    if ((!quiet && storage.isOverloaded())
+    boolean light = isLight(usage, writeBytes, addedBytes);
+    long heldBytes = Math.max(0, getHeldBytes(usage, light) + addedBytes - writeBytes);
+    if ((!light && storage.isOverloaded())
         || !storage
             .getMemory()
             .writes()
-            .hasCapacity((long) REPLICAS_PER_PRIMARY * writeBytes, clientBytes)) {
+            .hasCapacity((long) REPLICAS_PER_PRIMARY * writeBytes, heldBytes)) {
       return "flushes are behind (max-unflushed-bytes)";
     }
-    if (!quiet
+    if (!light
         && isWindowFull(/* countsStalled= */ shard.isStalled())
         && !fitsShare(shardBytes + writeBytes)) {
       return "the uncommitted writes of the shard exceed its share of write-window";
     }
-    return !quiet && shardBytes > pending.getLimitBytes() / SHARD_DIVISOR
+    return !light && shardBytes > pending.getLimitBytes() / SHARD_DIVISOR
         ? "the uncommitted writes of the shard exceed its share of max-pending-bytes"
         : null;
   }
@@ -135,6 +185,11 @@ final class WriteAdmission {
    */
   int getCreditBytes(boolean congested) {
     return Math.max(1, windowBytes / Math.max(2, congested ? queueCount : 0));
+  }
+
+  /** Returns the least credit after a write of {@code writeBytes}, which has left {@code usage}. */
+  int getMinCreditBytes(WriteUsage usage, int writeBytes) {
+    return isLight(usage, writeBytes, writeBytes) ? Math.min(getShareBytes(), windowBytes / 2) : 0;
   }
 
   /** Returns why the sessions of a shard, which take {@code sessionBytes}, cannot grow, or null. */
@@ -181,8 +236,14 @@ final class WriteAdmission {
     addPendingBytes(session, bytes);
   }
 
+  /** {@code bytes} is the size of one write, and negative when it leaves. */
   void addPendingBytes(ClientSession session, int bytes) {
-    session.addPendingWriteBytes(bytes);
+    WriteUsage usage = session.getWriteUsage();
+    usage.pendingBytes += bytes;
+    if (Math.abs(bytes) <= SMALL_BYTES) {
+      smallWriterCount += Long.signum(usage.smallBytes + bytes) - Long.signum(usage.smallBytes);
+      usage.smallBytes += bytes;
+    }
     pending.addBytes(bytes);
     metrics.set(Metric.PENDING_WRITE_BYTES, pending.getUsedBytes());
   }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes the writes of one shard to its {@link WriteExecutor}. Those that must wait, for a starting
  * primary, for {@link WriteAdmission} or for properties on the disk, form a queue per client, and
- * the queues are served round robin. Owned by the loop. See journal/flow-control.md.
+ * the queues are served round robin, with equal bytes in each turn. Owned by the loop. See
+ * journal/flow-control.md.
  */
 final class WriteQueues extends FairTask {
   /** Flushes and the commits of other shards free capacity without notice. */
@@ -34,7 +35,9 @@ final class WriteQueues extends FairTask {
   /** A small write may fit where a large one does not, so this many queues are tried. */
   private static final int MAX_BLOCKED_QUEUES = 8;
 
-  private record WaitingWrite(ClientSession session, Write write) {}
+  private static final int TURN_BYTES = 64 << 10;
+
+  private record WaitingWrite(ClientSession session, Write write, int bytes) {}
 
   private final ShardServices services;
   private final WriteAdmission admission;
@@ -64,34 +67,34 @@ final class WriteQueues extends FairTask {
     int bytes = WriteAdmission.estimateBytes(write);
     boolean waits =
         (!queuesByClient.isEmpty() && queuesByClient.containsKey(session.getClientId()))
-            || findDelay(session.getPendingWriteBytes(), bytes) != null
+            || findDelay(session, bytes, /* addedBytes= */ bytes) != null
             || needsLoad(write);
-    String overload = admission.findOverload(session.getPendingWriteBytes(), bytes, waits);
+    String overload = admission.findOverload(session.getWriteUsage(), bytes, waits);
     if (overload != null) {
       session.refuseWrite(write, RefusalCode.OVERLOADED, overload);
     } else if (waits) {
-      enqueueWrite(session, write);
+      enqueueWrite(session, write, bytes);
     } else {
-      processWrite(session, write);
+      processWrite(session, write, bytes);
     }
   }
 
   /** Inline, the lambda's first use would discard the compiled write path during a failover. */
-  private void enqueueWrite(ClientSession session, Write write) {
+  private void enqueueWrite(ClientSession session, Write write, int bytes) {
     queuesByClient
         .computeIfAbsent(session.getClientId(), ClientQueue::new)
-        .addWrite(new WaitingWrite(session, write));
+        .addWrite(new WaitingWrite(session, write, bytes));
   }
 
   /**
    * Returns why a write of {@code bytes} must wait, or null if it can be executed or refused now.
    */
-  private @Nullable String findDelay(long clientBytes, int bytes) {
+  private @Nullable String findDelay(ClientSession session, int bytes, int addedBytes) {
     WriteExecutor current = executor.get();
     if (current == null || primary.findAppendDelay() != null) {
       return primary.isTakingOver() ? "the new primary has not yet committed a record" : null;
     }
-    return admission.findDelay(current.getResponses(), clientBytes, bytes);
+    return admission.findDelay(current.getResponses(), session.getWriteUsage(), bytes, addedBytes);
   }
 
   private boolean needsLoad(Write write) {
@@ -99,9 +102,10 @@ final class WriteQueues extends FairTask {
     return current != null && !current.getTail().isReady(write);
   }
 
-  private void processWrite(ClientSession session, Write write) {
+  private void processWrite(ClientSession session, Write write, int bytes) {
     String unavailability = primary.findAppendDelay();
     if (unavailability == null) {
+      admission.recordAdmission(session.getWriteUsage(), bytes);
       requireNonNull(executor.get()).processWrite(session, write);
     } else {
       session.refuseWrite(write, RefusalCode.UNAVAILABLE, unavailability);
@@ -172,6 +176,7 @@ final class WriteQueues extends FairTask {
     private final Set<LogName> loadingNames = new HashSet<>();
     private final long clientId;
     private int waitTicks;
+    private int turnBytes;
 
     ClientQueue(long clientId) {
       this.clientId = clientId;
@@ -184,7 +189,7 @@ final class WriteQueues extends FairTask {
         requestSteps();
       }
       writes.add(waiting);
-      admission.addWaitingBytes(waiting.session(), WriteAdmission.estimateBytes(waiting.write()));
+      admission.addWaitingBytes(waiting.session(), waiting.bytes());
       if (needsLoad(waiting.write())) {
         startLoad(waiting.write());
       }
@@ -203,13 +208,19 @@ final class WriteQueues extends FairTask {
       }
       waitTicks = 0;
       removeFirstWrite();
-      processWrite(first.session(), first.write());
+      turnBytes += first.bytes();
+      if (!writes.isEmpty() && turnBytes + writes.getFirst().bytes() <= TURN_BYTES) {
+        readyQueues.addFirst(this);
+      } else {
+        turnBytes = 0;
+      }
+      processWrite(first.session(), first.write(), first.bytes());
       return true;
     }
 
     private @Nullable String findFirstDelay() {
-      int bytes = WriteAdmission.estimateBytes(writes.getFirst().write());
-      return findDelay(writes.getFirst().session().getPendingWriteBytes() - bytes, bytes);
+      WaitingWrite first = writes.getFirst();
+      return findDelay(first.session(), first.bytes(), /* addedBytes= */ 0);
     }
 
     private void startLoad(Write write) {
@@ -250,7 +261,7 @@ final class WriteQueues extends FairTask {
 
     private WaitingWrite removeFirstWrite() {
       WaitingWrite first = writes.removeFirst();
-      admission.addWaitingBytes(first.session(), -WriteAdmission.estimateBytes(first.write()));
+      admission.addWaitingBytes(first.session(), -first.bytes());
       if (writes.isEmpty()) {
         admission.addQueueCount(-1);
         queuesByClient.remove(clientId);

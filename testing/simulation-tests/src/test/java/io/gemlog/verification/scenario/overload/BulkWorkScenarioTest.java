@@ -1,6 +1,7 @@
 package io.gemlog.verification.scenario.overload;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -62,25 +64,46 @@ final class BulkWorkScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "the editor gets the credit and the turns of one importer, whatever its bytes",
-        withExceptions = OpenBugError.class)
     void smallAppendsSucceedBesideAnImport() {
+      startImport();
+
+      assertThat(countFailedEdits()).isZero();
+    }
+
+    @Test
+    void smallAppendsDoNotWaitForAnImport() {
+      startImport();
+      runFor(ofSeconds(1));
+
+      assertThat(countFailedEdits(connectToPrimary().client().withTimeout(ofMillis(300)))).isZero();
+    }
+
+    @Test
+    void smallAppendsSucceedInTheClientOfAnImporter() {
+      startImport();
+      GemlogClient shared = connectToPrimary().client();
+      importEntries(shared);
+
+      assertThat(countFailedEdits(shared.withTimeout(ofSeconds(3)))).isZero();
+    }
+
+    private void startImport() {
       for (int count = 0; count < 30; count++) {
         GemlogClient importer = connectToPrimary().client();
         IntStream.range(0, 4).forEach(_ -> importEntries(importer));
       }
-
-      assertAtMost("failedEditCount", countFailedEdits(), 0);
     }
 
     private void importEntries(GemlogClient importer) {
       var _ = importer.append("import", new byte[16 << 10]).thenRun(() -> importEntries(importer));
     }
 
-    /** Appends 100 bytes 500 times a second. */
     private long countFailedEdits() {
-      GemlogClient editor = connectToPrimary().client().withTimeout(ofSeconds(3));
+      return countFailedEdits(connectToPrimary().client().withTimeout(ofSeconds(3)));
+    }
+
+    /** Appends 100 bytes 500 times a second. */
+    private long countFailedEdits(GemlogClient editor) {
       List<CompletableFuture<?>> edits = new ArrayList<>();
       for (int count = 0; count < 3000; count++) {
         edits.add(editor.append(LOG, new byte[100]));
@@ -140,9 +163,6 @@ final class BulkWorkScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "a handoff considers only the commit latency of its sender",
-        withExceptions = OpenBugError.class)
     void serverWhoseFlushesAreBehindTakesNoPrimary() {
       ClusterNode server = cluster.getServer(1);
       crash(server);
@@ -186,9 +206,38 @@ final class BulkWorkScenarioTest {
 
       forks.stream()
           .filter(CompletableFuture::isCompletedExceptionally)
-          .forEach(
-              fork -> assertThat(fork.exceptionNow()).hasMessageContaining("flushes are behind"));
+          .forEach(fork -> assertThat(fork.exceptionNow()).hasMessageContaining("timed out"));
       assertAtMost("failedForkCount", countFailures(forks), 0);
+    }
+
+    @Test
+    void smallAppendsPassALateFlushAtALimitedRate() {
+      GemlogClient importer = createCaller(cluster.getServerAddresses()).client();
+      for (ClusterNode server : cluster.getServers()) {
+        server.getDisk().setLatency(Delay.ofMillis(10, 11));
+        server.getDisk().stallWorker(Storage.FLUSH_WORKER_NAME, ofSeconds(4));
+      }
+      CompletableFuture<?> bulk;
+      do {
+        bulk = importer.append("log", new byte[40 << 10]);
+        runFor(ofMillis(150));
+      } while (bulk.isDone());
+
+      List<CompletableFuture<?>> edits = new ArrayList<>();
+      for (int count = 0; count < 200; count++) {
+        edits.add(client.append("log", new byte[8]));
+        runFor(ofMillis(1));
+      }
+      runFor(ofMillis(100));
+      assertThat(edits).allMatch(edit -> edit.state() == Future.State.SUCCESS);
+
+      List<CompletableFuture<?>> flood = new ArrayList<>();
+      for (int count = 0; count < 5000; count++) {
+        flood.add(client.append("log", new byte[8]));
+        runFor(ofNanos(100_000));
+      }
+      assertThat(flood).filteredOn(CompletableFuture::isDone).hasSizeLessThan(3500);
+      assertThat(bulk).isNotDone();
     }
 
     private long countPrimaries(ClusterNode server) {
