@@ -197,6 +197,7 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
   }
 
   void checkProgress() {
+    connection.reportHeldInput();
     int stalledTicks = connection.countStalledTick();
     long previousBytes = transferredBytes;
     transferredBytes = connection.getTransferredBytes();

@@ -7,6 +7,7 @@ import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.codec.MalformedDataException;
+import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
 import io.gemlog.protocol.message.SessionMessage;
@@ -110,6 +111,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private int maxListElements = Integer.MAX_VALUE;
   private @Nullable Observer observer;
   private boolean fromClient;
+  private boolean hasSentWrites;
   private @Nullable HeldInput heldInput;
 
   // The client of chargeBuffersTo, and the next in the list of the connections charged to it.
@@ -689,6 +691,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
+  /**
+   * Shows a client that its input awaits its turn, which can take seconds among thousands. It would
+   * otherwise reconnect, and put its writes in doubt. An operator's client, which sends no writes,
+   * would take this for the response to its ping.
+   */
+  void reportHeldInput() {
+    if (heldInput != null && hasSentWrites) {
+      send(new SessionMessage.Pong(/* viewIndex= */ 0));
+    }
+  }
+
   private void receiveInput(ByteBuf input) {
     if (heldInput != null) {
       // TLS delivers all records of a read, and epoll all input before the end of the stream.
@@ -760,6 +773,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       }
       payload = payload.hasRemaining() ? payload : null; // A large frame is garbage from here on.
       negotiation.recordReceived(message);
+      hasSentWrites |= message instanceof ClientMessage.Write;
       requireNonNull(handler).onMessage(message);
     }
     return null;

@@ -45,7 +45,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   /** The TLS handshakes of more clients would keep a node from answering its peers. */
-  private static final int MAX_ACCEPTS_PER_ITERATION = 1;
+  private static final int MAX_TLS_ACCEPTS_PER_ITERATION = 1;
+
+  /** With fewer, a busy loop accepts a connection only after its client has given it up. */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 16;
 
   private final long startNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -263,7 +266,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (nodeSettings == null) {
       listenForChannels(
           address,
-          MAX_ACCEPTS_PER_ITERATION,
+          MAX_TLS_ACCEPTS_PER_ITERATION,
           channel -> acceptConnection(channel, acceptor::apply));
       return;
     }
@@ -273,7 +276,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (address.partition() == 0) {
       listenForChannels(
           address,
-          MAX_ACCEPTS_PER_ITERATION,
+          credentials == null ? MAX_ACCEPTS_PER_ITERATION : MAX_TLS_ACCEPTS_PER_ITERATION,
           channel -> {
             NettyConnection connection = acceptConnection(channel, handlerFactory);
             if (inputFilterFactory != null && connection.isOpen()) {
