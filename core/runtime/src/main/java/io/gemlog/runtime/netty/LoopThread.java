@@ -52,6 +52,7 @@ final class LoopThread implements FairExecutor {
   private boolean closeRequested;
   private volatile boolean stopped;
   private long extensionNanos;
+  private long iterationIntervalNanos;
 
   /** The mean time of a write to a client's socket, which the task that causes one is charged. */
   private long flushNanos;
@@ -148,6 +149,10 @@ final class LoopThread implements FairExecutor {
     extensionNanos = Math.max(extensionNanos, nanos);
   }
 
+  void setIterationInterval(long nanos) {
+    iterationIntervalNanos = nanos;
+  }
+
   /** Runs {@code flush} after the tasks of this iteration. */
   void requestFlush(Runnable flush, boolean toClient) {
     (toClient ? clientFlushes : flushes).add(flush);
@@ -209,7 +214,7 @@ final class LoopThread implements FairExecutor {
   }
 
   private void runIteration() {
-    if (tasks.isEmpty() && clientFlushes.isEmpty() && !fairScheduler.hasTasks()) {
+    if (isIdle()) {
       nettyLoop.run(/* waitNanos= */ 0); // Blocks until there is I/O, a timer or a wake-up.
     } else {
       nettyLoop.runNow();
@@ -221,6 +226,9 @@ final class LoopThread implements FairExecutor {
     runTasks();
     runFlushes();
     flushClients();
+    if (isIdle()) {
+      extendIteration(iterationIntervalNanos);
+    }
     if (extensionNanos > 0) {
       LockSupport.parkNanos(extendedEndNanos + extensionNanos - System.nanoTime());
       extendedEndNanos = System.nanoTime();
@@ -229,6 +237,10 @@ final class LoopThread implements FairExecutor {
       // A sync that ended during the flushes is acknowledged before the sockets are read again.
       serveNodes();
     }
+  }
+
+  private boolean isIdle() {
+    return tasks.isEmpty() && clientFlushes.isEmpty() && !fairScheduler.hasTasks();
   }
 
   /** Completes the work that the input and other threads have started. */

@@ -176,6 +176,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     loop.extendIteration(nanos);
   }
 
+  /** Extends each further iteration that leaves no task to {@code nanos}. Call it on the loop. */
+  public void setIterationInterval(long nanos) {
+    loop.setIterationInterval(nanos);
+  }
+
   @Override
   public long getNanoTime() {
     return System.nanoTime() - startNanos;

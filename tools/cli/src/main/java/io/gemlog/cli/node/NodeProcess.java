@@ -126,6 +126,7 @@ final class NodeProcess {
       CompilerPriority.start();
       if (server.partitions().size() == 1) {
         runtime.execute(CoreSeparator::start);
+        runtime.execute(() -> IterationPacer.start(runtime));
       }
       Function<DataServer, Measurements> measure =
           partition ->
