@@ -36,18 +36,36 @@ final class CompilerPriority {
     }
   }
 
-  /** Blocks until each thread whose name starts with {@code prefix} has used {@code cpuTime}. */
+  /** Blocks until each thread whose name starts with {@code prefix} {@link #isWarm}. */
   static void lowerAfterCpuTime(String prefix, Duration cpuTime) {
     try {
       for (Path directory : findThreads(prefix)) {
-        while (cpuTime.isPositive() && readCpuNanos(directory) < cpuTime.toNanos()) {
-          Thread.sleep(SAMPLE_INTERVAL);
+        if (cpuTime.isPositive()) {
+          waitForWarmUp(directory, cpuTime);
         }
         ThreadScheduling.requestMinNice(CoreSeparator.parseThreadId(directory), NICE);
       }
     } catch (IOException | InterruptedException cause) {
       LOGGER.warn("Cannot lower the priority of thread={}", prefix, cause);
     }
+  }
+
+  private static void waitForWarmUp(Path threadDirectory, Duration maxCpuTime)
+      throws IOException, InterruptedException {
+    long cpuNanos = readCpuNanos(threadDirectory);
+    long previousNanos;
+    do {
+      Thread.sleep(SAMPLE_INTERVAL);
+      previousNanos = cpuNanos;
+      cpuNanos = readCpuNanos(threadDirectory);
+    } while (!isWarm(cpuNanos, cpuNanos - previousNanos, maxCpuTime));
+  }
+
+  /** A light load needs less than {@code maxCpuTime}, and leaves the compiler nearly idle. */
+  static boolean isWarm(long cpuNanos, long lastSampleNanos, Duration maxCpuTime) {
+    return cpuNanos >= maxCpuTime.toNanos()
+        || (cpuNanos >= maxCpuTime.toNanos() / 4
+            && lastSampleNanos < SAMPLE_INTERVAL.toNanos() / 10);
   }
 
   private static List<Path> findThreads(String prefix) throws IOException {

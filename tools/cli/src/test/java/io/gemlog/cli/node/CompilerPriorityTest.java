@@ -36,12 +36,25 @@ final class CompilerPriorityTest {
                 Thread.onSpinWait();
               }
               assertThat(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime())
-                  .isGreaterThanOrEqualTo(CPU_TIME.toNanos());
+                  .isGreaterThanOrEqualTo(CPU_TIME.toNanos() / 4);
               return readStatField(NICE_INDEX);
             });
     Thread.ofPlatform().name(THREAD_NAME).start(compilation);
 
     assertThat(compilation.get()).isEqualTo(Math.max(readStatField(NICE_INDEX), 10));
+  }
+
+  @Test
+  void compilerIsWarmAtItsLimitOrWhenIdleAfterAQuarterOfIt() {
+    assertThat(isWarm(/* cpuMillis= */ 500, /* lastSampleMillis= */ 0)).isFalse();
+    assertThat(isWarm(2000, 300)).isFalse();
+    assertThat(isWarm(2000, 50)).isTrue();
+    assertThat(isWarm(5000, 300)).isTrue();
+  }
+
+  private static boolean isWarm(long cpuMillis, long lastSampleMillis) {
+    return CompilerPriority.isWarm(
+        cpuMillis * 1_000_000, lastSampleMillis * 1_000_000, Duration.ofSeconds(5));
   }
 
   private static int readStatField(int index) throws IOException {
