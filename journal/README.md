@@ -139,6 +139,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Many tabs that open at once](opening-storms.md)
 - [What an idle tab costs](idle-tabs.md)
 - [Tabs per core](tabs-per-core.md)
+- [Servers of one core](single-core-servers.md)
 - [A benchmark with one socket per tab](tabs-benchmark.md)
 - [Presence outside the logs](presence.md)
 - [A Yjs provider of our own](yjs-provider.md)

@@ -13,7 +13,7 @@
 | Another server reports the cluster's verdict, and the tab moves at once | Not built. A rising load suspends healthy servers, and each such mistake would move thousands of tabs. |
 | The same, and the tab first pings its own server | Chosen. A wrong verdict costs a ping and a read for each tab. |
 
-The price is a second socket for each tab whose log has changed within 5 minutes. The gateway learns the verdict from its client's view, so it needs no detector of its own.
+The price is a second socket, at first for each tab whose log had changed within 5 minutes. The gateway learns the verdict from its client's view, so it needs no detector of its own.
 
 ## Measurements
 
@@ -44,6 +44,29 @@ The tabs thus move before the shards serve again, and what remains is the server
 
 - **A second socket after the first live entry** left the maximum unchanged. A few tabs have always just opened, and the first edit that they should get falls into the pause.
 - **A ping does not find a server that is cut off from its peers.** Its viewers waited 4.3 to 8.6 s, as an independent tester (a model) found. A read now follows the pong, and the timeout of that request moves the tab. Only a test with simulated servers covers this.
-- **The 897 ms are unexplained.** That is the delay of a tab that gets no notice. It may have had no second socket yet, or its server may already have been suspended by mistake, as happened twice in that run.
 
-A tab whose log has not changed for 5 minutes still takes up to 30 s to notice a pause.
+## The deliveries of a second
+
+A third or more of the pauses still had a delivery of 770 to 970 ms. The guesses were a missing second socket, and a server that had already been suspended by mistake, which causes no further notice. A trace with 1,000 real providers printed the sockets of every tab whose delivery took over 400 ms, through four pauses. Five of the six had left their server after a ping's timeout, and **none of those had an open second socket**:
+
+- The tab's room had had no entry yet, or its first within the last 2 s. The second socket followed an entry, so the edit that ended a quiet period was never covered. After 30 s without an entry, that tab would have needed 30 s.
+- One had lost its second socket in an earlier pause, and only the next entry would have replaced it.
+
+| Option | Verdict |
+|---|---|
+| No random delay after the first entry | Not built: it leaves the quiet rooms, which were most of the cases |
+| A ping each 50 ms without a second socket | Not built: 20 wake-ups a second for each idle tab |
+| A second socket for every visible page that follows a log, replaced when it is lost | Chosen. A hidden page keeps the old rule. |
+
+No later run had a delivery above 300 ms. The price is a second descriptor and a ping each 28.5 s for an idle tab, and about 250 tabs that move in a failover, where 123 did. A server with over 7/8 of its connections in use closes a socket that only watches, and the client backs off, so second sockets do not displace first ones. `client-hedging.test.ts` and `socket.test.ts` have the tests.
+
+Two ways to shorten the move were rejected:
+
+- **The first 100 notices at once.** The paced notices took 75 ms on the saturated cores, and the last tab had its first page 125 ms after the first notice. Without the pace that took 157 ms, and the saves 13 ms longer, in one run each. The cores are the limit, [and the compilers took half of them](single-core-servers.md#a-failover).
+- **Idle tabs move later.** Not built: an edit in one of their rooms within 250 ms of the pause would be the longest delivery of about every fourth run, by estimate.
+
+A server that pauses while it is already suspended still causes no notice, so its viewers wait 1 s, or 30 s when idle.
+
+## A paused zone
+
+With a third of 72 servers paused for 8 s, a tab's longest save was 6.5 s in three runs, and a Java client's 0.57 s. Each late handshake quadrupled the delay of the next, so a tab that drew four paused servers in a row waited for a handshake's timeout. The delay now stays at 100 ms for one more attempt with each doubling of the URLs, up to five. With up to 7 URLs, or after repeated losses, which suggest an overload, nothing changes. A slow cluster of 64 servers gets up to eight handshakes from a tab where it got four. Only a test with simulated servers has measured this.
