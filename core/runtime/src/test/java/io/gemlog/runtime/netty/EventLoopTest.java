@@ -34,6 +34,18 @@ final class EventLoopTest {
     assertThat(takeNext(events)).isEqualTo("timer");
   }
 
+  @Test
+  void keepsTheIntervalBetweenIterations() throws Exception {
+    long intervalNanos = 20_000_000;
+    fixture.runOnLoop(() -> runtime.setIterationInterval(intervalNanos));
+    long startNanos = System.nanoTime();
+    for (int count = 0; count < 20; count++) {
+      fixture.runOnLoop(() -> runtime.schedule(100_000, () -> events.add("timer")));
+      takeNext(events);
+    }
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(5 * intervalNanos);
+  }
+
   private void submitRepeatedly() {
     runtime.execute(this::submitRepeatedly);
   }
