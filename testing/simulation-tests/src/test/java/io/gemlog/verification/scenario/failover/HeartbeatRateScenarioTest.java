@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
+import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.NoisyHost;
@@ -36,6 +37,15 @@ final class HeartbeatRateScenarioTest extends TimedLoadScenario {
     startNoise();
 
     assertThat(countMessages(LatencyProbe.class)).isLessThan(baselineCount * 3 / 4);
+  }
+
+  @Test
+  void slowLinksCostFewPings() {
+    network.setDelay(Delay.ofMillis(5, 15));
+    runFor(ofSeconds(2));
+    long heartbeatCount = countMessages(Heartbeat.class);
+
+    assertThat(countMessages(Ping.class)).isLessThan(heartbeatCount / 2);
   }
 
   private void startNoise() {
