@@ -538,9 +538,8 @@ public final class Peer {
       case Confirmation confirmation when confirmation.equals(Confirmation.PROGRESS) ->
           transferProgress.recordProgress(peers.getNanoTime());
       case Confirmation confirmation -> {
-        if (confirmation.round() > confirmedRound) {
-          confirmedRound = confirmation.round();
-        }
+        // A branch would discard the compiled message path when a returning peer repeats a round.
+        confirmedRound = Math.max(confirmedRound, confirmation.round());
         peers.getListener().onConfirmation();
       }
       case LatencyProbe probe -> peers.latencyMonitor.onProbe(this, probe);
