@@ -34,6 +34,13 @@ final class PeerSilence {
   private boolean waitWasAnnounced;
   private long waitStartNanos = NOT_WAITING;
   private long silenceNanos;
+
+  /**
+   * False if the silence was announced, or has reached the failure timeout. In {@link
+   * #stopWaiting}, those rare cases would discard the compiled path of all peer messages.
+   */
+  private boolean isNoise;
+
   private long lastReportNanos = Long.MIN_VALUE;
   private long receivedBytes;
   private final DecayingPeak burstThreshold = new DecayingPeak(BURST_HALF_LIFE_NANOS);
@@ -80,12 +87,14 @@ final class PeerSilence {
     } else {
       waitStartNanos = Math.min(nowNanos, waitStartNanos + pauseNanos);
       silenceNanos = nowNanos - waitStartNanos;
+      isNoise =
+          silenceNanos > 0 && !waitWasAnnounced && silenceNanos < settings.failureTimeoutNanos();
     }
   }
 
-  /** Ends the wait. A silence is no noise if it was announced, or reached the failure timeout. */
+  /** Ends the wait, and raises the thresholds if the silence was noise. */
   void stopWaiting() {
-    if (silenceNanos > 0 && !waitWasAnnounced && silenceNanos < settings.failureTimeoutNanos()) {
+    if (isNoise) {
       long endNanos = waitStartNanos + silenceNanos;
       burstThreshold.raiseValue(BURST_FACTOR * silenceNanos, endNanos);
       long currentNanos =
@@ -109,6 +118,7 @@ final class PeerSilence {
   void cancelWait() {
     waitStartNanos = NOT_WAITING;
     silenceNanos = 0;
+    isNoise = false;
   }
 
   long getBurstThresholdNanos(long nowNanos) {
