@@ -124,7 +124,7 @@ public final class Replicator {
             new ShardLoads(loop.getNanoTime()),
             new GracefulShutdown(),
             throttle,
-            new HandoffAdmission(loop),
+            new HandoffAdmission(loop, () -> metrics.get(Metric.SUBSCRIPTIONS)),
             new TransferClient(loop, storage, throttle, settings.transferPageBytes()),
             metrics,
             listeners);

@@ -3,11 +3,13 @@ package io.gemlog.replication.transfer;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.FairExecutor.Priority;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Decides which of the offered primaries this server accepts. It takes a few per interval, and the
  * interval grows with the time for which its reads wait, which covers uncompiled code and a lack of
- * cores. Owned by the loop. See journal/returning-server.md.
+ * cores. It also grows with the subscriptions that arrive. Owned by the loop. See
+ * journal/returning-server.md.
  */
 public final class HandoffAdmission {
   static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -18,6 +20,9 @@ public final class HandoffAdmission {
   /** The interval as a multiple of the wait of a read. */
   static final int WAIT_FACTOR = 10;
 
+  /** The next collections copy each new subscription, so this limits their pauses. */
+  static final long NANOS_PER_SUBSCRIPTION = TimeUnit.MICROSECONDS.toNanos(60);
+
   /** Flushes that lack CPU time or bandwidth catch up briefly between their backlogs. */
   static final long FLUSH_BACKLOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -25,9 +30,11 @@ public final class HandoffAdmission {
   static final int REPLICAS_PER_HANDOFF = 64;
 
   private final EventLoop loop;
+  private final LongSupplier subscriptionCount;
   private int handoffsPerInterval = 1;
   private int admittedCount;
   private long intervalStartNanos;
+  private long startSubscriptionCount;
   private long flushBacklogEndNanos;
 
   // A task that queues like a read, and what the previous one has waited.
@@ -35,8 +42,9 @@ public final class HandoffAdmission {
   private long probeStartNanos;
   private long probeWaitNanos;
 
-  public HandoffAdmission(EventLoop loop) {
+  public HandoffAdmission(EventLoop loop, LongSupplier subscriptionCount) {
     this.loop = loop;
+    this.subscriptionCount = subscriptionCount;
     this.intervalStartNanos = loop.getNanoTime();
     this.flushBacklogEndNanos = intervalStartNanos;
   }
@@ -65,9 +73,12 @@ public final class HandoffAdmission {
       loop.executeFairly(Priority.READ, this::finishProbe);
     }
     long waitNanos = Math.max(probeWaitNanos, nowNanos - probeStartNanos);
+    long addedCount = subscriptionCount.getAsLong() - startSubscriptionCount;
+    long intervalNanos = Math.max(WAIT_FACTOR * waitNanos, NANOS_PER_SUBSCRIPTION * addedCount);
     if (nowNanos - intervalStartNanos
-        >= Math.clamp(WAIT_FACTOR * waitNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)) {
+        >= Math.clamp(intervalNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)) {
       intervalStartNanos = nowNanos;
+      startSubscriptionCount += addedCount;
       admittedCount = 0;
     }
     boolean admitted = admittedCount < handoffsPerInterval && (urgent || !hasFlushBacklog());

@@ -15,7 +15,10 @@ class HandoffAdmissionTest {
   private final Queue<QueuedTask> tasks = new ArrayDeque<>();
   private long nowMillis;
   private long readWaitMillis;
-  private final HandoffAdmission admission = new HandoffAdmission(createLoop());
+  private long subscriptionsPerShard;
+  private long subscriptionCount;
+  private final HandoffAdmission admission =
+      new HandoffAdmission(createLoop(), () -> subscriptionCount);
 
   @Test
   void idleServerAcceptsInProportionToItsReplicas() {
@@ -36,6 +39,13 @@ class HandoffAdmissionTest {
   }
 
   @Test
+  void arrivingSubscriptionsReduceTheRate() {
+    subscriptionsPerShard = 5_000;
+
+    assertThat(countAdmissions(/* seconds= */ 3, /* urgent= */ false)).isEqualTo(10);
+  }
+
+  @Test
   void flushBacklogDelaysAllButUrgentOffers() {
     admission.onTick(/* replicaCount= */ 1, /* flushesBehind= */ true);
 
@@ -51,7 +61,10 @@ class HandoffAdmissionTest {
       while (!tasks.isEmpty() && tasks.element().dueMillis() <= nowMillis) {
         tasks.remove().task().run();
       }
-      admittedCount += admission.tryAdmitHandoff(urgent) ? 1 : 0;
+      if (admission.tryAdmitHandoff(urgent)) {
+        admittedCount++;
+        subscriptionCount += subscriptionsPerShard;
+      }
     }
     return admittedCount;
   }
