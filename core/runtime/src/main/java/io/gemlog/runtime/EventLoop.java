@@ -35,6 +35,12 @@ public interface EventLoop extends Executor, FairExecutor {
     return false;
   }
 
+  /**
+   * Hints that the caller has created an object that will survive the next collections, which many
+   * such objects lengthen. Only the loop may call this.
+   */
+  default void recordLongLivedObject() {}
+
   /** Returns a monotonic time that is never negative. Any thread may call this. */
   long getNanoTime();
 

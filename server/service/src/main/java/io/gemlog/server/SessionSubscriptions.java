@@ -34,6 +34,7 @@ final class SessionSubscriptions {
     subscriptionsById.put(request.requestId(), subscription);
     chargedBytes += bytes;
     services.metrics.add(Metric.SUBSCRIPTIONS, 1);
+    services.loop.recordLongLivedObject();
     return subscription;
   }
 

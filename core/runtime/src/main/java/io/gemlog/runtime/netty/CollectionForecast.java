@@ -28,12 +28,16 @@ final class CollectionForecast {
   /** Long pauses come in series: after a start, with new subscriptions, and with a backlog. */
   private static final int MIN_SHORT_PAUSE_COUNT = 2;
 
+  /** This many new subscriptions add about 2 ms to a collection. */
+  static final int MAX_LONG_LIVED_OBJECTS = 5_000;
+
   private static final MemoryUsage NO_EDEN = new MemoryUsage(0, 0, 0, 0);
 
   private final Supplier<MemoryUsage> eden;
   private final LongSupplier totalPauseMillis;
   private long previousPauseMillis;
   private long shortPauseCount;
+  private long longLivedObjectCount;
   private long previousNanos;
   private long previousBytes = Long.MAX_VALUE;
   private double bytesPerSecond;
@@ -55,6 +59,10 @@ final class CollectionForecast {
         .orElseGet(() -> new CollectionForecast(() -> NO_EDEN, totalPauseMillis));
   }
 
+  void recordLongLivedObject() {
+    longLivedObjectCount++;
+  }
+
   boolean expectsCollection(long nowNanos) {
     MemoryUsage usage = eden.get();
     if (usage.getUsed() >= previousBytes && nowNanos > previousNanos) {
@@ -67,7 +75,8 @@ final class CollectionForecast {
     }
     previousNanos = nowNanos;
     previousBytes = usage.getUsed();
-    return shortPauseCount < MIN_SHORT_PAUSE_COUNT
+    return (shortPauseCount < MIN_SHORT_PAUSE_COUNT
+            || longLivedObjectCount > MAX_LONG_LIVED_OBJECTS)
         && bytesPerSecond >= MIN_RATE
         && usage.getCommitted() - usage.getUsed() <= bytesPerSecond * HORIZON_NANOS / 1e9;
   }
@@ -75,6 +84,7 @@ final class CollectionForecast {
   private void recordCollection() {
     long pauseMillis = totalPauseMillis.getAsLong() - previousPauseMillis;
     previousPauseMillis += pauseMillis;
+    longLivedObjectCount = 0;
     shortPauseCount = pauseMillis <= MAX_SHORT_PAUSE_MILLIS ? shortPauseCount + 1 : 0;
   }
 }

@@ -46,6 +46,23 @@ class CollectionForecastTest {
     assertThat(fillEden(/* bytesPerTick= */ 4 << 20)).contains(true);
   }
 
+  @Test
+  void expectsALongPauseAfterManyLongLivedObjects() {
+    pauseMillis = 6;
+    for (int cycle = 0; cycle < 3; cycle++) {
+      fillEden(/* bytesPerTick= */ 4 << 20);
+    }
+    usedBytes = 0;
+    forecast.expectsCollection(nowNanos);
+
+    for (int count = 0; count <= CollectionForecast.MAX_LONG_LIVED_OBJECTS; count++) {
+      forecast.recordLongLivedObject();
+    }
+
+    assertThat(fillEden(/* bytesPerTick= */ 4 << 20)).contains(true);
+    assertThat(fillEden(/* bytesPerTick= */ 4 << 20)).containsOnly(false);
+  }
+
   private List<Boolean> fillEden(long bytesPerTick) {
     List<Boolean> forecasts = new ArrayList<>();
     for (usedBytes = bytesPerTick; usedBytes <= EDEN_BYTES; usedBytes += bytesPerTick) {

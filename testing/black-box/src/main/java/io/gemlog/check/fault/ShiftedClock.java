@@ -86,6 +86,11 @@ public final class ShiftedClock implements EventLoop {
   }
 
   @Override
+  public void recordLongLivedObject() {
+    loop.recordLongLivedObject();
+  }
+
+  @Override
   public boolean shouldYield() {
     return loop.shouldYield();
   }
