@@ -91,18 +91,22 @@ final class CommandQueue {
     if (queuedBytes > MAX_QUEUED_BYTES || rolledBack) {
       return false;
     }
-    int bytes =
-        command instanceof Command.Request(Message request)
-            ? ByteWriter.encode(PROTOCOL_VERSION, request::writeTo).length
-            : 1;
+    int bytes = countBytes(command);
     queue.add(new Pending(command, bytes, callback));
     queuedBytes += bytes;
     sendTask.request();
     return true;
   }
 
+  private static int countBytes(Command command) {
+    return command instanceof Command.Request(Message request)
+        ? ByteWriter.encode(PROTOCOL_VERSION, request::writeTo).length
+        : 1;
+  }
+
   /** Decides {@code commands} on a draft of the state, and discards it. */
   void dryRunCommands(List<Command> commands) {
+    commands.forEach(CommandQueue::countBytes);
     log.prepareEntry(loop.getClockMillis(), commands);
   }
 

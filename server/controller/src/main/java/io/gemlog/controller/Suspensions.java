@@ -1,6 +1,7 @@
 package io.gemlog.controller;
 
 import io.gemlog.controller.state.ClusterState;
+import io.gemlog.controller.state.Command;
 import io.gemlog.controller.state.Command.Request;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
@@ -39,6 +40,8 @@ final class Suspensions {
   /** In a large cluster, the interval is this much for each server. */
   private static final long VERDICT_INTERVAL_NANOS_PER_SERVER = TimeUnit.MICROSECONDS.toNanos(500);
 
+  private static final int WARM_UP_COUNT = 32;
+
   private final EventLoop loop;
   private final ClusterState state;
   private final ShardIndex shardIndex;
@@ -60,6 +63,7 @@ final class Suspensions {
   private final Map<Integer, Long> incompleteVersions = new HashMap<>();
 
   private boolean verdictsScheduled;
+  private int remainingWarmUpCount = WARM_UP_COUNT;
 
   /** Null until every running server has had the time to send an observation. */
   private @Nullable SlowServers verdicts;
@@ -112,6 +116,21 @@ final class Suspensions {
       createPlanner()
           .planMissingCopies(incompleteVersions)
           .forEach(request -> commands.submitCommand(new Request(request)));
+      warmUpSuspension();
+    }
+  }
+
+  /**
+   * Plans and decides the suspension of a healthy server, and discards it. The first real one would
+   * otherwise link and interpret this code while writes wait.
+   */
+  private void warmUpSuspension() {
+    List<PeerObservation> observations =
+        remainingWarmUpCount > 0 ? policy.getObservations() : List.of();
+    if (!observations.isEmpty() && state.getView().getShardCount() > 0) {
+      Member server = observations.get(remainingWarmUpCount-- % observations.size()).sender();
+      commands.dryRunCommands(
+          createPlanner().planSuspension(server).stream().<Command>map(Request::new).toList());
     }
   }
 

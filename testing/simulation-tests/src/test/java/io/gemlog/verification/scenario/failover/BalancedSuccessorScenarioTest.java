@@ -53,7 +53,7 @@ final class BalancedSuccessorScenarioTest extends ClusterScenario {
   private void offerLoad(List<String> firstLogs, List<String> secondLogs, int durationMillis) {
     for (int index = 0; index < 3 * durationMillis; index++) {
       for (List<String> logs : List.of(firstLogs, secondLogs)) {
-        var unused = client.append(logs.get(index % logs.size()), new byte[8]);
+        var _ = client.append(logs.get(index % logs.size()), new byte[8]);
       }
       runFor(ofMillis(1).dividedBy(3));
     }
