@@ -14,5 +14,9 @@
   | **Append it** | Chosen. The user saw it and edited it, and the snapshot's author could have appended it. |
 
 - **Wrong guess:** Omitting the insertions seemed enough. But a wrong key of a `Y.Map` deletes a later concurrent value in the editor's document, and that deletion is in no snapshot, so the difference would have had it.
+- **Two losses that a tester of the fix (a model) then showed:**
+  1. An offline edit was in IndexedDB and in the application's snapshot. After a reload it counted as unverified, so it was `saved`, never appended, and gone with the snapshot. A restored record now takes its edits out of the unverified content, and stays until the check has ended.
+  2. An edit beside the insertion was saved while the check replaced the snapshot, and stayed hidden, since that sender's copy of the log had the snapshot. A surplus now always loads the document again from a trusted start, whose sender appends what edits depend on until the provider ends.
+- **Limit:** Until the check ends, an edit that only such a snapshot and IndexedDB have shows as `saved`. If the page closes first, its next load appends the edit.
 - **Cost:** Until the check ends, each append tests one clock for each Yjs client of the snapshot. Only a document with such insertions compares its whole content for each append. Not timed.
-- **Test:** `yjs-wrong-snapshots.test.ts`. Six of its new cases failed before.
+- **Test:** `yjs-wrong-snapshots.test.ts`. Eight of its new cases failed before.

@@ -204,6 +204,64 @@ test("an edit that was saved before the check keeps the insertion that it depend
   expect((await loadDocument("dependent")).getText()).toBe("brad one two");
 });
 
+test("an edit beside the insertion during the snapshot's replacement is visible", async () => {
+  await storeWrongSnapshot("replacing", "one two", prependWord);
+  const client = openClient(url);
+  const editor = openEditor(client, "replacing");
+  const edited = new Promise((resolve) => {
+    vi.spyOn(client, "putSnapshot").mockImplementationOnce(
+      async (...parameters) => {
+        editor.text.insert(1, "r");
+        await editor.provider.flush();
+        return client
+          .putSnapshot(...parameters)
+          .finally(() => resolve(undefined));
+      },
+    );
+  });
+
+  await edited;
+
+  expect((await loadDocument("replacing")).getText()).toBe("brad one two");
+});
+
+test("an offline edit in IndexedDB is appended although a snapshot has it", async () => {
+  const prefix = "author/";
+  const log = `${prefix}root`;
+  const { provider, saveText } = await loadDocument(log);
+  await saveText("one ");
+  provider.destroy();
+  const proxy = await FaultProxy.start(url);
+  onTestFinished(() => proxy.stop());
+  const tab = await browser.openTab();
+  onTestFinished(() => tab.close());
+  const options = { url: proxy.url, prefix };
+  const state = await tab.evaluate(async (options) => {
+    const page = new gemlog.PageWorkspace(options);
+    await new Promise((resolve) => page.provider.once("sync", resolve));
+    page.provider.disconnect();
+    page.appendText("two");
+    page.destroyProviders();
+    page.client.close();
+    return [...gemlog.Y.encodeStateAsUpdate(page.root)];
+  }, options);
+  const doc = new Y.Doc();
+  Y.applyUpdate(doc, new Uint8Array(state));
+  await putSnapshot(provider.client, log, doc);
+  await tab.reload();
+
+  await tab.evaluateHandle(
+    (options) => new gemlog.PageWorkspace(options),
+    options,
+  );
+
+  await pollValue(() =>
+    tab.evaluate((prefix) => gemlog.listRecords(prefix), prefix),
+  ).toEqual([]);
+  await (await loadDocument(log)).provider.compact();
+  expect((await loadDocument(log)).getText()).toBe("one two");
+});
+
 test("a key that only the snapshot sets does not delete a later value", async () => {
   const { provider, doc, text } = await openUnchecked("map", (doc) => {
     doc.clientID = 2 ** 32; // The highest id wins a conflict.

@@ -153,8 +153,8 @@ export class Standby {
         break;
       }
       if (this.findConnection(main)) {
-        this.closeWhenIdle();
         void this.reopenWhenClosed(this.connection);
+        this.closeWhenIdle();
         break;
       }
     }

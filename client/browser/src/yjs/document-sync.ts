@@ -65,6 +65,12 @@ export class DocumentSync {
     return this.read?.sender !== undefined;
   }
 
+  /** Whether the document is loaded from an editor's snapshot that is yet to be checked. */
+  hasUncheckedSnapshot(): boolean {
+    const start = this.read?.start;
+    return start?.trust === "unchecked" && start.snapshot !== undefined;
+  }
+
   getError(): Error | undefined {
     return (
       this.readError ??

@@ -42,7 +42,8 @@ export interface LocalStoreContext
       | "onBind"
     > {
   hasUnsavedSubdocuments: () => boolean;
-  /** Reports a restored update that waits for its predecessor, for which Yjs emits no event. */
+  hasUncheckedSnapshot: () => boolean;
+  /** Reports a restored update that the log may lack, and for which Yjs emits no event. */
   onPendingUpdate: (update: Uint8Array) => void;
 }
 
@@ -69,6 +70,8 @@ export class LocalStore {
   private checkpoint?: StoredChange;
   /** Whether the checkpoint and the changes lack content that the log has. */
   private isCheckpointStale = false;
+  /** Set while a restored record is kept. It is `unchecked` if only an editor's snapshot may have its edits. */
+  private restoredRecordState?: "restored" | "unchecked";
   private checkpointTimer?: ReturnType<typeof setTimeout>;
   /** As of the latest event. Yjs destroys a document's subdocuments before it. */
   private hasUnsavedSubdocuments = false;
@@ -171,10 +174,17 @@ export class LocalStore {
   private prepareUpdate({ update, unverifiedContent }: StoredChange) {
     const { doc, binding, isLoaded } = this.context;
     const { ds } = Y.decodeUpdate(update); // Yjs would apply the start of a corrupt one.
+    const ranges = unverifiedContent
+      ? decodeContentRanges(unverifiedContent)
+      : createEmptyContent();
+    // An application may have stored a snapshot with these edits, which are in no entry.
+    const wasUnverified = getUnverifiedContent(binding).removeEdits(
+      update,
+      ranges,
+    );
     if (!unverifiedContent) {
-      return { update, editedRanges: ds };
+      return { update, editedRanges: ds, wasUnverified };
     }
-    const ranges = decodeContentRanges(unverifiedContent);
     const { insertions, deletions } = ranges;
     const editedRanges = subtractRanges(ds, deletions);
     if (
@@ -184,10 +194,11 @@ export class LocalStore {
       return {
         update: omitContent(update, { ...createEmptyContent(), deletions }),
         editedRanges,
+        wasUnverified,
       };
     }
     getUnverifiedContent(binding).addRanges(ranges, doc);
-    return { update, editedRanges };
+    return { update, editedRanges, wasUnverified };
   }
 
   private listChanges(): StoredChange[] {
@@ -220,8 +231,9 @@ export class LocalStore {
     }
     let update: Uint8Array;
     let editedRanges: RangeSet;
+    let wasUnverified: boolean;
     try {
-      ({ update, editedRanges } = this.prepareUpdate(record));
+      ({ update, editedRanges, wasUnverified } = this.prepareUpdate(record));
     } catch (error) {
       return onError(toError(error));
     }
@@ -246,13 +258,31 @@ export class LocalStore {
     }
     if (!isLoaded()) {
       progress.recordChange(); // Only the load tells whether the log has it.
-    } else if (isPending) {
+    } else if (
+      isPending ||
+      (wasUnverified && !this.context.hasUncheckedSnapshot())
+    ) {
       onPendingUpdate(update);
     }
+    this.restoredRecordState ??= "restored";
     this.changes.push({ ...record, version: progress.version });
   }
 
+  /** A snapshot does not prove a restored record saved, until its check has ended. */
+  private awaitsSnapshotCheck(): boolean {
+    const { progress, isLoaded, hasUncheckedSnapshot } = this.context;
+    if (this.restoredRecordState && hasUncheckedSnapshot()) {
+      this.restoredRecordState = "unchecked";
+    } else if (isLoaded() && !progress.hasUnsavedChanges()) {
+      this.restoredRecordState = undefined;
+    }
+    return this.restoredRecordState === "unchecked";
+  }
+
   private removeSavedChanges(): void {
+    if (this.awaitsSnapshotCheck()) {
+      return;
+    }
     const { doc, log, progress, onError } = this.context;
     const index = this.changes.findIndex(
       ({ version }) => version > progress.getSavedVersion(),

@@ -138,6 +138,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       onStateChange: () => this.scheduleEvents(),
       onError: (error) => this.emitError(error),
       isLoaded: () => this.isLoaded(),
+      hasUncheckedSnapshot: () =>
+        this.connection?.sync.hasUncheckedSnapshot() ?? false,
       hasUnsavedSubdocuments: () => this.tracker.hasUnsavedSubdocuments(),
       onPendingUpdate: (update) => this.handleUpdate(update, this.store),
       onBind: () => {

@@ -4,6 +4,7 @@ import { sleep } from "../timing.js";
 import {
   includesContent,
   includesRanges,
+  subtractContent,
   subtractRanges,
   type ContentRanges,
 } from "./content-ranges.js";
@@ -67,18 +68,20 @@ export class StartCheck {
     await this.waitForOwnEntries();
     const entryNumber = this.unverified.wrongSnapshotEntryNumber;
     this.unverified.wrongSnapshotEntryNumber = undefined;
-    if (isProof && entryNumber !== undefined && this.hasUnverifiedContent()) {
-      await this.replaceSnapshot(this.start, entryNumber);
+    if (entryNumber !== undefined && this.hasUnverifiedContent()) {
+      await this.replaceSnapshot(entryNumber);
       await this.waitForOwnEntries();
     }
     this.verifying = false;
     if (!signal.aborted && this.hasUnverifiedContent()) {
-      if (isProof) {
+      if (isProof || entryNumber !== undefined) {
         onFinalError(
-          createWrongSnapshotError(`an earlier snapshot of log=${log}`),
+          createWrongSnapshotError(
+            `${entryNumber === undefined ? "an earlier snapshot" : `the snapshot at entryNumber=${entryNumber}`} of log=${log}`,
+          ),
         );
       } else {
-        onError(createUnprovedSurplusError(log, entryNumber));
+        onError(createUnprovedSurplusError(log));
       }
     }
   }
@@ -149,19 +152,19 @@ export class StartCheck {
         createUnprovedSurplusError(context.log, start.snapshot?.entryNumber),
       );
     }
-    if (hasSurplus && !trusted.stored.hasNewGap()) {
-      await this.replaceSnapshot(trusted, start.snapshot?.entryNumber);
-      context.onFinalError(
-        createWrongSnapshotError(
-          `the snapshot at entryNumber=${start.snapshot?.entryNumber} of log=${context.log}`,
-        ),
+    const hasUnsavedEdits =
+      hasMore &&
+      !includesContent(
+        trustedRanges,
+        subtractContent(ranges, this.unverified.ranges),
       );
-    } else if (
+    if (
       hasSurplus ||
+      hasUnsavedEdits ||
       !includesContent(stored.getRanges(), trustedRanges)
     ) {
-      // The next load appends the insertions of the surplus that later entries depend on.
-      this.unverified.wrongSnapshotEntryNumber = hasMore
+      // Only the sender of a trusted read appends the edits in the surplus, and what edits depend on.
+      this.unverified.wrongSnapshotEntryNumber = hasSurplus
         ? start.snapshot?.entryNumber
         : undefined;
       this.onRestart(new RestartError());
@@ -175,10 +178,8 @@ export class StartCheck {
   }
 
   /** Only a snapshot at a higher position replaces another, so it may need an entry without content. */
-  private async replaceSnapshot(
-    { stored }: ReadStart,
-    entryNumber?: number,
-  ): Promise<void> {
+  private async replaceSnapshot(entryNumber: number): Promise<void> {
+    const { stored } = this.start;
     const { client, log, binding, signal } = this.context;
     const options = { ...binding, signal };
     let at = stored.nextEntryNumber - 1;

@@ -72,6 +72,21 @@ export class UnverifiedContent {
     this.ranges = subtractContent(this.ranges, verified);
   }
 
+  /** Removes the changes of `update` beyond `unverified`, which may be unsaved edits. Returns whether it had any. */
+  removeEdits(update: Uint8Array, unverified: ContentRanges): boolean {
+    const found = this.findInUpdate(update);
+    const edits =
+      found && subtractContent(decodeContentRanges(found), unverified);
+    if (
+      !edits ||
+      edits.insertions.clients.size + edits.deletions.clients.size === 0
+    ) {
+      return false;
+    }
+    this.removeRanges(edits);
+    return true;
+  }
+
   /** Encodes the ranges that `update` has, if there are any. */
   findInUpdate(update: Uint8Array): Uint8Array | undefined {
     if (this.isEmpty()) {
