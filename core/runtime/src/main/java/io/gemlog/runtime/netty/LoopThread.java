@@ -50,6 +50,13 @@ final class LoopThread implements FairExecutor {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private boolean closeRequested;
+
+  /** Whether Netty is handling the ready sockets. */
+  private boolean selecting;
+
+  /** The calls of {@link #runGuarded} that have not returned. */
+  private int callbackDepth;
+
   private volatile boolean stopped;
   private long extensionNanos;
   private long iterationIntervalNanos;
@@ -163,11 +170,13 @@ final class LoopThread implements FairExecutor {
     if (stopped) {
       return;
     }
+    callbackDepth++;
     try {
       task.run();
     } catch (Throwable cause) {
       fail(cause);
     }
+    callbackDepth--;
   }
 
   /** Any thread may call this. */
@@ -214,11 +223,13 @@ final class LoopThread implements FairExecutor {
   }
 
   private void runIteration() {
+    selecting = true;
     if (isIdle()) {
       nettyLoop.run(/* waitNanos= */ 0); // Blocks until there is I/O, a timer or a wake-up.
     } else {
       nettyLoop.runNow();
     }
+    selecting = false;
     serveNodes();
     if (!stopped) {
       fairScheduler.runSlice(flushNanos * lastFlushCount);
@@ -251,11 +262,14 @@ final class LoopThread implements FairExecutor {
     nodeConnections.recordRead();
   }
 
-  /** No handler or task may be running. */
-  void serveNodesIfDue() {
-    if (nodeConnections.isReadDue()) {
-      nodeConnections.readConnections(transport);
-      serveNodes();
+  /** Does nothing within a task, a timer or a handler, none of which may be entered twice. */
+  void serveNodesBetweenSockets() {
+    if (selecting && callbackDepth == 0 && nodeConnections.isReadDue()) {
+      runGuarded(
+          () -> {
+            nodeConnections.readConnections(transport);
+            serveNodes();
+          });
     }
   }
 

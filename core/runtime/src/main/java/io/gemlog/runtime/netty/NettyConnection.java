@@ -672,7 +672,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     if (fromClient && loop.shouldYield()) {
-      loop.runGuarded(loop::serveNodesIfDue);
+      loop.serveNodesBetweenSockets();
     }
   }
 

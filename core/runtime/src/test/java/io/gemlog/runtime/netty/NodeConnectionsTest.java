@@ -9,13 +9,38 @@ import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.FairExecutor.Priority;
 import io.gemlog.runtime.Settings;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class NodeConnectionsTest {
+  /** A partition adopts a client's channel in a task, and passes on the input that came with it. */
+  @ParameterizedTest
+  @MethodSource("io.gemlog.runtime.netty.NetworkTest#getTransports")
+  void taskThatCompletesAReadRunsNoOtherTask(Transport transport) throws Exception {
+    BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    LoopThread loop = new LoopThread("test-loop", transport, events::add);
+    loop.execute(
+        () -> {
+          new NettyConnection(loop, new FrameBuffers(), null).markAsNode();
+          loop.serveNodesBetweenSockets();
+          events.add("first");
+        });
+    loop.execute(() -> events.add("second"));
+
+    loop.start();
+    try {
+      assertThat(List.of(takeNext(events), takeNext(events))).containsExactly("first", "second");
+    } finally {
+      loop.close(TimeUnit.SECONDS.toNanos(RuntimeFixture.TIMEOUT_SECONDS));
+    }
+    assertThat(events).isEmpty();
+  }
+
   /** The first task of each priority runs in the same iteration, however long the others take. */
   @ParameterizedTest
   @MethodSource("io.gemlog.runtime.netty.NetworkTest#getTransports")
