@@ -113,6 +113,8 @@ One entry for each design decision, with the options, their measurements and the
 - [What a read and a delivery cost the server](request-cost.md)
 - [JVM options, and the search for the tail](jvm-options.md)
 - [A young generation that grows with the load](growing-young-generation.md)
+- [Collection pauses](collection-pauses.md)
+- [The threads on a server's second core](background-threads.md)
 - [A concurrent collector](concurrent-collector.md)
 - [An ahead-of-time cache, and less inlining](ahead-of-time-cache.md)
 - [Where the slow saves of `gemline` come from](tail-latency.md)
