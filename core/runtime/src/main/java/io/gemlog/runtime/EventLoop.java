@@ -28,11 +28,11 @@ public interface EventLoop extends Executor, FairExecutor {
   default void extendIteration(long nanos) {}
 
   /**
-   * Returns whether garbage collection will probably stop the process within about 100 ms. Only the
-   * loop may call this, and must do so several times in that period.
+   * Returns for how long garbage collection may stop the process within about 100 ms, or 0. Only
+   * the loop may call this, and must do so several times in that period.
    */
-  default boolean expectsPause() {
-    return false;
+  default long getExpectedPauseNanos() {
+    return 0;
   }
 
   /**

@@ -8,6 +8,7 @@ import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.SpaceLedger;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,7 +46,7 @@ public final class SimulatedProcess implements EventLoop {
   private final Runnable iteration = this::runIteration;
   private final Runnable taskRunner = this::runTasks;
   private @Nullable NodeFailureException failure;
-  private boolean expectsPause;
+  private long expectedPauseNanos;
   private boolean running = true;
   private boolean paused;
   private boolean iterationScheduled;
@@ -108,13 +109,13 @@ public final class SimulatedProcess implements EventLoop {
     }
   }
 
-  public void setExpectsPause(boolean expectsPause) {
-    this.expectsPause = expectsPause;
+  public void setExpectedPause(Duration pause) {
+    expectedPauseNanos = pause.toNanos();
   }
 
   @Override
-  public boolean expectsPause() {
-    return expectsPause;
+  public long getExpectedPauseNanos() {
+    return expectedPauseNanos;
   }
 
   @Override

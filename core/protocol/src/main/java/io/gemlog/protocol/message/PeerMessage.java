@@ -177,13 +177,15 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
-  /** Repeated at each tick while the sender expects a collection, which will stop it briefly. */
-  record PauseNotice() implements PeerMessage {
+  /** Repeated at each tick while the sender expects a collection of up to {@code pauseNanos}. */
+  record PauseNotice(long pauseNanos) implements PeerMessage {
     @Override
-    public void writeTo(ByteWriter writer) {}
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(pauseNanos);
+    }
 
     static PauseNotice readFrom(ByteReader reader) {
-      return new PauseNotice();
+      return new PauseNotice(reader.readVarLong());
     }
   }
 

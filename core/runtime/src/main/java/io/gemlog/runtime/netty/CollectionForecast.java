@@ -31,11 +31,17 @@ final class CollectionForecast {
   /** This many new subscriptions add about 2 ms to a collection. */
   static final int MAX_LONG_LIVED_OBJECTS = 5_000;
 
+  /** Covers the first long pause of a series, which the last one does not predict. */
+  private static final long MIN_EXPECTED_PAUSE_MILLIS = 25;
+
+  private static final long NANOS_PER_LONG_LIVED_OBJECT = 500;
+
   private static final MemoryUsage NO_EDEN = new MemoryUsage(0, 0, 0, 0);
 
   private final Supplier<MemoryUsage> eden;
   private final LongSupplier totalPauseMillis;
   private long previousPauseMillis;
+  private long lastPauseMillis;
   private long shortPauseCount;
   private long longLivedObjectCount;
   private long previousNanos;
@@ -63,6 +69,14 @@ final class CollectionForecast {
     longLivedObjectCount++;
   }
 
+  /** Returns for how long the process may soon stop, or 0 if no long pause is near. */
+  long predictPauseNanos(long nowNanos) {
+    return expectsCollection(nowNanos)
+        ? TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_EXPECTED_PAUSE_MILLIS, 2 * lastPauseMillis))
+            + longLivedObjectCount * NANOS_PER_LONG_LIVED_OBJECT
+        : 0;
+  }
+
   boolean expectsCollection(long nowNanos) {
     MemoryUsage usage = eden.get();
     if (usage.getUsed() >= previousBytes && nowNanos > previousNanos) {
@@ -84,6 +98,7 @@ final class CollectionForecast {
   private void recordCollection() {
     long pauseMillis = totalPauseMillis.getAsLong() - previousPauseMillis;
     previousPauseMillis += pauseMillis;
+    lastPauseMillis = pauseMillis;
     longLivedObjectCount = 0;
     shortPauseCount = pauseMillis <= MAX_SHORT_PAUSE_MILLIS ? shortPauseCount + 1 : 0;
   }

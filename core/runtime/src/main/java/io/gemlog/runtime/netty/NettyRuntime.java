@@ -154,11 +154,18 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
-  public boolean expectsPause() {
+  public void recordLongLivedObject() {
+    if (collectionForecast != null) {
+      collectionForecast.recordLongLivedObject();
+    }
+  }
+
+  @Override
+  public long getExpectedPauseNanos() {
     if (collectionForecast == null) {
       collectionForecast = CollectionForecast.ofThisProcess();
     }
-    return collectionForecast.expectsCollection(getNanoTime());
+    return collectionForecast.predictPauseNanos(getNanoTime());
   }
 
   @Override

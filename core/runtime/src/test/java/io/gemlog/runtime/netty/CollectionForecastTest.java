@@ -63,6 +63,15 @@ class CollectionForecastTest {
     assertThat(fillEden(/* bytesPerTick= */ 4 << 20)).containsOnly(false);
   }
 
+  @Test
+  void predictsTwiceTheLastPause() {
+    fillEden(/* bytesPerTick= */ 4 << 20);
+    fillEden(/* bytesPerTick= */ 4 << 20);
+    usedBytes = EDEN_BYTES;
+
+    assertThat(forecast.predictPauseNanos(nowNanos)).isEqualTo(2 * pauseMillis * 1_000_000);
+  }
+
   private List<Boolean> fillEden(long bytesPerTick) {
     List<Boolean> forecasts = new ArrayList<>();
     for (usedBytes = bytesPerTick; usedBytes <= EDEN_BYTES; usedBytes += bytesPerTick) {

@@ -543,7 +543,7 @@ public final class Peer {
         peers.getListener().onConfirmation();
       }
       case LatencyProbe probe -> peers.latencyMonitor.onProbe(this, probe);
-      case PauseNotice _ -> silence.expectPause(peers.getNanoTime());
+      case PauseNotice notice -> silence.expectPause(notice.pauseNanos(), peers.getNanoTime());
       case Leaving _ -> health.markLeaving();
       case SpaceReport report -> health.recordSpace(report, peers.getNanoTime());
       default -> peers.getListener().onMessage(this, message);

@@ -31,6 +31,7 @@ final class PeerSilence {
 
   private final ReplicationSettings settings;
   private long noticeExpiryNanos;
+  private long announcedPauseNanos;
   private boolean waitWasAnnounced;
   private long waitStartNanos = NOT_WAITING;
   private long silenceNanos;
@@ -55,15 +56,14 @@ final class PeerSilence {
     return waitStartNanos != NOT_WAITING;
   }
 
-  void expectPause(long nowNanos) {
+  void expectPause(long pauseNanos, long nowNanos) {
+    announcedPauseNanos = Math.clamp(pauseNanos, 0, settings.failureTimeoutNanos() / 2);
     noticeExpiryNanos = nowNanos + NOTICE_LIFETIME_NANOS;
   }
 
   /** Returns the threshold of the current wait without any noise. */
   long getMinThresholdNanos() {
-    return Math.max(
-        settings.minSuspensionTimeoutNanos(),
-        waitWasAnnounced ? settings.failureTimeoutNanos() / 2 : 0);
+    return settings.minSuspensionTimeoutNanos() + (waitWasAnnounced ? announcedPauseNanos : 0);
   }
 
   void startWaiting(long nowNanos, long newReceivedBytes) {

@@ -100,9 +100,10 @@ public final class SilenceMonitor {
 
   /** A suspension would delay requests for longer than the collection does. */
   void announceExpectedPause() {
-    if (loop.expectsPause()) {
+    long pauseNanos = loop.getExpectedPauseNanos();
+    if (pauseNanos > 0) {
       for (Peer peer : peers.getWatchedPeers()) {
-        peer.send(new PauseNotice());
+        peer.send(new PauseNotice(pauseNanos));
       }
     }
   }

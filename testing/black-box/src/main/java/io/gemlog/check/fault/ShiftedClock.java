@@ -81,8 +81,8 @@ public final class ShiftedClock implements EventLoop {
   }
 
   @Override
-  public boolean expectsPause() {
-    return loop.expectsPause();
+  public long getExpectedPauseNanos() {
+    return loop.getExpectedPauseNanos();
   }
 
   @Override

@@ -49,12 +49,12 @@ final class FailoverDrillScenarioTest {
     SimulatedMachine machine = scenario.cluster.getServers().getFirst().getMachine();
     for (int count = 0; count < 50; count++) {
       // An announced pause is no reason for a suspension.
-      machine.getProcess().setExpectsPause(true);
+      machine.getProcess().setExpectedPause(ofMillis(30));
       scenario.runFor(ofMillis(200));
       machine.stallCpu(ofMillis(30));
       scenario.runFor(ofMillis(100));
     }
-    machine.getProcess().setExpectsPause(false);
+    machine.getProcess().setExpectedPause(ofMillis(0));
     scenario.runFor(ofSeconds(5));
 
     machine.stallCpu(ofMillis(150));

@@ -100,10 +100,10 @@ final class SuspensionScenarioTest extends TimedLoadScenario {
   @Test
   void announcedPausesSuspendNobodyAndLeaveTheThresholdLow() {
     for (int count = 0; count < 5; count++) {
-      suspect.getMachine().getProcess().setExpectsPause(true);
+      suspect.getMachine().getProcess().setExpectedPause(ofMillis(120));
       runFor(ofMillis(100));
       suspect.getMachine().stallCpu(ofMillis(120));
-      suspect.getMachine().getProcess().setExpectsPause(false);
+      suspect.getMachine().getProcess().setExpectedPause(ofMillis(0));
       runFor(ofSeconds(1));
     }
     assertThat(removedServerIds).isEmpty();
@@ -115,11 +115,20 @@ final class SuspensionScenarioTest extends TimedLoadScenario {
 
   @Test
   void serverThatFailsAfterAnnouncingAPauseIsSuspendedLater() {
-    suspect.getMachine().getProcess().setExpectsPause(true);
+    suspect.getMachine().getProcess().setExpectedPause(ofMillis(120));
     runFor(ofMillis(100));
     suspect.getMachine().getProcess().pause();
 
     assertOnlySuspectIsReplacedWithin(ofMillis(250));
+  }
+
+  @Test
+  void aNoticeDelaysASuspensionOnlyByTheAnnouncedPause() {
+    suspect.getMachine().getProcess().setExpectedPause(ofMillis(25));
+    runFor(ofMillis(100));
+    suspect.getMachine().getProcess().pause();
+
+    assertOnlySuspectIsReplacedWithin(ofMillis(75));
   }
 
   @Test
