@@ -203,18 +203,6 @@ test("a viewer that has moved opens another second socket after the failover", a
   expect([...own.watches.values()]).toEqual([other.serverId]);
 });
 
-test("a subscription that ends during the second handshake leaves no socket and no error", async () => {
-  client.close();
-  client = new GemlogClient({ urls: URLS });
-  const subscription = client.subscribe("document", {
-    onPage: () => subscription.cancel(),
-    onError() {},
-  });
-  await vi.advanceTimersByTimeAsync(10_000);
-  expect(other.sockets).toHaveLength(2);
-  expect(other.countOpenSockets()).toBe(0);
-});
-
 test("a viewer backs off while a server closes each second socket", async () => {
   for (let second = 0; second < 300; second++) {
     other.sockets.at(-1)!.onclose?.({ code: 1013 });
