@@ -36,6 +36,9 @@ public final class CheckedLog {
   private volatile long knownLast;
   private volatile int pendingCount;
 
+  /** The hash of an entry number and an append id whose agreement has been checked. */
+  private volatile long checkedPairHash;
+
   /** The last entry number if every pending append succeeds. */
   private long predictedLast;
 
@@ -139,7 +142,7 @@ public final class CheckedLog {
           name, "append with expectedLastEntryNumber=%d got entryNumber=%d", expectedLast, number);
     }
     checkLastEntryNumber("acknowledgment", number, append.knownLast() + 1);
-    checker.checkAgreement(logId, name, number, append.appendId());
+    checkAgreement(number, append.appendId());
     if (number >= newerDigestStart) {
       newerDigest += hashPair(number, append.appendId());
     } else if (number >= digestStart) {
@@ -239,7 +242,22 @@ public final class CheckedLog {
       checker.reportViolation(
           name, "%s got entryNumber=%d instead of %d", observer, entry.number(), expectedNumber);
     }
-    return checker.checkEntry(logId, name, entry);
+    boolean fromThisRun = checker.checkContent(name, entry);
+    if (fromThisRun) {
+      checkAgreement(entry.number(), Payloads.getAppendId(entry.data()));
+    }
+    return fromThisRun;
+  }
+
+  /**
+   * Most answers repeat the latest entry, and the checker's table would be a cache miss for each.
+   */
+  private void checkAgreement(long entryNumber, long appendId) {
+    long pairHash = hashPair(entryNumber, appendId);
+    if (pairHash != checkedPairHash) {
+      checker.checkAgreement(logId, name, entryNumber, appendId);
+      checkedPairHash = pairHash;
+    }
   }
 
   /** Subtracts a page of the read-back, which {@link #checkRead} has checked, from the digest. */

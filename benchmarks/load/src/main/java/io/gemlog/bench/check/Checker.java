@@ -35,16 +35,12 @@ public final class Checker {
   }
 
   /** Checks the content of an entry, and returns whether it is intact and from this run. */
-  boolean checkEntry(long logId, String name, Entry entry) {
+  boolean checkContent(String name, Entry entry) {
     if (!Payloads.isIntact(entry.data(), name)) {
       reportViolation(name, "entryNumber=%d is corrupt or from another log", entry.number());
       return false;
     }
-    if (!payloads.isFromThisRun(entry.data())) {
-      return false;
-    }
-    checkAgreement(logId, name, entry.number(), Payloads.getAppendId(entry.data()));
-    return true;
+    return payloads.isFromThisRun(entry.data());
   }
 
   void checkAgreement(long logId, String name, long entryNumber, long appendId) {
