@@ -13,6 +13,7 @@ import io.gemlog.protocol.message.SessionMessage.RulesIndex;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,11 @@ final class ClientEngine implements ServerConnection.Listener {
     }
     follower.handleReady(connection);
     router.handleReady(connection);
+  }
+
+  @Override
+  public void prefetchMessages(List<Message> messages) {
+    table.prefetchRequests(messages);
   }
 
   @Override

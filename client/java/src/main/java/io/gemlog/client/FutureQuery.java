@@ -16,6 +16,13 @@ abstract sealed class FutureQuery<T> extends Query
     this.future = new ClientFuture<>(inbox);
   }
 
+  @Override
+  final long prefetchState() {
+    return super.prefetchState()
+        + (list == null || list.isEmpty() ? 0 : 1)
+        + future.getNumberOfDependents();
+  }
+
   final void complete(T result) {
     release();
     future.complete(result);

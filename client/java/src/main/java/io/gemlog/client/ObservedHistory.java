@@ -47,6 +47,10 @@ final class ObservedHistory {
     }
   }
 
+  long getSequence() {
+    return sequence;
+  }
+
   HistoryMark getMark() {
     return new HistoryMark(branchId, epoch, sequence);
   }

@@ -52,6 +52,12 @@ abstract sealed class Request permits WriteRequest, Barrier, Query, FeedReader {
     return deadlineNanos != NO_DEADLINE;
   }
 
+  /** Loads the objects that an answer needs, and returns an arbitrary value. */
+  long prefetchState() {
+    return (history == null ? 0 : history.getSequence())
+        + (queue == null || queue.hasFailedSinceSuccess() ? 0 : 1);
+  }
+
   /** Tells the caller of a failure, and changes nothing else. */
   abstract void reportFailure(GemlogException failure);
 

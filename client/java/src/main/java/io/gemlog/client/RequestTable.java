@@ -12,19 +12,23 @@ import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.SealedReadResult;
 import io.gemlog.protocol.message.ClientMessage.SubscribedLog;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
+import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PresenceMessage;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns request ids, and finds the request that an answer names. Owned by the loop. */
 final class RequestTable {
   /** The requests with a deadline. Without the subscriptions, this table stays in the CPU cache. */
-  private final Long2ObjectHashMap<Request> timedRequests = new Long2ObjectHashMap<>();
+  private final RequestIndex timedRequests = new RequestIndex();
 
-  private final Long2ObjectHashMap<Request> subscriptions = new Long2ObjectHashMap<>();
+  private final RequestIndex subscriptions = new RequestIndex();
   private long lastId;
+
+  /** Java has no prefetch instruction. Storing this sum makes the compiler keep the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedSum;
 
   long allocateId() {
     return ++lastId;
@@ -32,21 +36,47 @@ final class RequestTable {
 
   void assignId(Request request) {
     request.id = allocateId();
-    getTable(request).put(request.id, request);
+    getTable(request).addRequest(request);
   }
 
   void removeRequest(Request request) {
-    getTable(request).remove(request.id);
+    getTable(request).removeRequest(request);
   }
 
-  private Long2ObjectHashMap<Request> getTable(Request request) {
+  private RequestIndex getTable(Request request) {
     return request.hasDeadline() ? timedRequests : subscriptions;
   }
 
   private @Nullable Request findRequest(ClientMessage answer) {
     long requestId = getRequestId(answer);
-    Request timed = answer instanceof Delivery ? null : timedRequests.get(requestId);
-    return timed == null ? subscriptions.get(requestId) : timed;
+    Request timed = answer instanceof Delivery ? null : timedRequests.findRequest(requestId);
+    return timed == null ? subscriptions.findRequest(requestId) : timed;
+  }
+
+  /**
+   * Loads what {@link #dispatchResponse} will need for {@code messages}. In each short loop, the
+   * cache misses overlap. See journal/request-cost.md.
+   */
+  void prefetchRequests(List<Message> messages) {
+    long[] ids = new long[messages.size()];
+    RequestIndex[] indexes = new RequestIndex[ids.length];
+    for (int index = 0; index < ids.length; index++) {
+      Message message = messages.get(index);
+      ids[index] = message instanceof ClientMessage answer ? getRequestId(answer) : 0;
+      indexes[index] = message instanceof Delivery ? subscriptions : timedRequests;
+    }
+    @Nullable Request[] requests = new Request[ids.length];
+    for (int index = 0; index < ids.length; index++) {
+      requests[index] = indexes[index].guessRequest(ids[index]);
+    }
+    long sum = 0;
+    for (Request request : requests) {
+      sum += request == null ? 0 : request.id;
+    }
+    for (Request request : requests) {
+      sum += request == null ? 0 : request.prefetchState();
+    }
+    loadedSum += sum;
   }
 
   /** Passes an answer to its request's queue. An answer to a completed request is dropped. */
@@ -71,7 +101,7 @@ final class RequestTable {
   }
 
   void dispatchPresence(PresenceMessage message) {
-    if (subscriptions.get(message.requestId()) instanceof PresenceQuery query) {
+    if (subscriptions.findRequest(message.requestId()) instanceof PresenceQuery query) {
       query.handleMessage(message);
     }
   }

@@ -16,7 +16,8 @@ import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
-import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.PrefetchingHandler;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Silence is counted in ticks, so time during which the client itself was paused does not count.
  */
-final class ServerConnection implements ConnectionHandler {
+final class ServerConnection implements PrefetchingHandler {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   // The silence after which to ping: with a request in flight, and with only pushes to wait for.
@@ -66,6 +67,9 @@ final class ServerConnection implements ConnectionHandler {
     void onReady(ServerConnection connection);
 
     void onMessage(ServerConnection connection, Message message);
+
+    /** See {@link PrefetchingHandler}. */
+    default void prefetchMessages(List<Message> messages) {}
 
     /** The connection is closed, and no current attempt will be answered. */
     void onLoss(ServerConnection connection);
@@ -272,6 +276,11 @@ final class ServerConnection implements ConnectionHandler {
 
   void setClockMillis(long clockMillis) {
     clockOffsetMillis += clockMillis - estimateClockMillis();
+  }
+
+  @Override
+  public void prefetchMessages(List<Message> messages) {
+    pool.listener.prefetchMessages(messages);
   }
 
   @Override

@@ -173,6 +173,14 @@ final class Subscription extends Query implements Flow.Subscription {
   }
 
   @Override
+  long prefetchState() {
+    return super.prefetchState()
+        + creditBytes
+        + (finalRejection == null ? 0 : 1)
+        + (subscriber instanceof TailSubscriber ? 1 : 0);
+  }
+
+  @Override
   void handleResult(ClientMessage result) {
     if (result instanceof SubscribedLog log) {
       maxCreatedAfter = log.createdAfter();

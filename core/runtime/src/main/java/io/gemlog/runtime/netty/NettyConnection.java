@@ -15,6 +15,7 @@ import io.gemlog.protocol.message.VersionNegotiation;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.FairExecutor.Priority;
+import io.gemlog.runtime.PrefetchingHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -46,6 +47,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Handling this much input costs about as much as holding it for a later quantum. */
   private static final int MAX_UNHELD_BYTES = 256;
+
+  /** What a {@link PrefetchingHandler} loads for this many stays in the CPU's first cache. */
+  private static final int MAX_PREFETCHED_MESSAGES = 32;
 
   /** Beyond this, a larger batch saves little of the cost of a write to the socket. */
   private static final int MAX_BATCHED_BYTES = 16 << 10;
@@ -753,6 +757,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     ByteReader payload = startedPayload;
     while (state == State.OPEN && !loop.isStopped()) {
       Message message;
+      List<Message> following = List.of();
       try {
         while (payload == null || !payload.hasRemaining()) {
           payload = parser.readPayload(input);
@@ -767,16 +772,38 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           return payload;
         }
         message = MessageCodec.readMessage(payload.limitListElements(maxListElements));
+        if (payload.hasRemaining() && handler instanceof PrefetchingHandler prefetching) {
+          following = readFollowingMessages(payload);
+          prefetching.prefetchMessages(following);
+        }
       } catch (MalformedDataException e) {
         refuse(SessionMessage.Goodbye.MALFORMED_INPUT + e.getMessage());
         return null;
       }
       payload = payload.hasRemaining() ? payload : null; // A large frame is garbage from here on.
-      negotiation.recordReceived(message);
-      hasSentWrites |= message instanceof ClientMessage.Write;
-      requireNonNull(handler).onMessage(message);
+      deliverMessage(message);
+      for (int index = 0;
+          index < following.size() && state == State.OPEN && !loop.isStopped();
+          index++) {
+        deliverMessage(following.get(index));
+      }
     }
     return null;
+  }
+
+  /** A malformed message ends the connection, so those before it in the batch may be lost too. */
+  private List<Message> readFollowingMessages(ByteReader payload) {
+    List<Message> messages = new ArrayList<>(MAX_PREFETCHED_MESSAGES);
+    while (messages.size() < MAX_PREFETCHED_MESSAGES && payload.hasRemaining()) {
+      messages.add(MessageCodec.readMessage(payload.limitListElements(maxListElements)));
+    }
+    return messages;
+  }
+
+  private void deliverMessage(Message message) {
+    negotiation.recordReceived(message);
+    hasSentWrites |= message instanceof ClientMessage.Write;
+    requireNonNull(handler).onMessage(message);
   }
 
   @Override

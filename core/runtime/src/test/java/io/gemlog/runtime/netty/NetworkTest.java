@@ -18,16 +18,20 @@ import io.gemlog.protocol.message.SessionMessage.Ping;
 import io.gemlog.protocol.message.SessionMessage.Pong;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.PrefetchingHandler;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +104,41 @@ final class NetworkTest {
     Connection serverSide = takeNext(accepted);
     server.runOnLoop(() -> serverSide.send(new Ping()));
     assertThat(takeNext(clientHandler.messages)).isEqualTo(new Ping());
+  }
+
+  @Test
+  void prefetchingHandlerGetsMessagesInOrderAndNoneAfterItsClose() throws Exception {
+    int lastIndex = 50;
+    List<Message> prefetched = new ArrayList<>();
+    List<Message> delivered = new ArrayList<>();
+    CompletableFuture<Connection> connection = new CompletableFuture<>();
+    PrefetchingHandler handler =
+        new PrefetchingHandler() {
+          @Override
+          public void prefetchMessages(List<Message> messages) {
+            prefetched.addAll(messages);
+          }
+
+          @Override
+          public void onMessage(Message message) {
+            delivered.add(message);
+            if (message.equals(new Pong(lastIndex))) {
+              connection.join().close();
+            }
+          }
+
+          @Override
+          public void onClose(boolean refused, String reason) {}
+        };
+    client.runOnLoop(() -> connection.complete(client.runtime.connect(address, handler)));
+    Connection serverSide = takeNext(accepted);
+    List<Pong> messages = LongStream.range(0, 2 * lastIndex).mapToObj(Pong::new).toList();
+
+    server.runOnLoop(() -> messages.forEach(serverSide::send));
+    takeNext(serverHandler.closeEvents);
+
+    assertThat(client.callOnLoop(() -> delivered)).isEqualTo(messages.subList(0, lastIndex + 1));
+    assertThat(prefetched).contains(new Pong(lastIndex + 1));
   }
 
   @Test
