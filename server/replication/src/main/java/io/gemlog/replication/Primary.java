@@ -253,6 +253,11 @@ public final class Primary implements ReplicaRole {
     return record;
   }
 
+  /** Loads the streams into the CPU cache, and returns an arbitrary value. */
+  public long prefetchStreams() {
+    return replicaSet.getReplicatedSequence();
+  }
+
   private void onProgress() {
     advanceCommit();
     reads.requestProgress();

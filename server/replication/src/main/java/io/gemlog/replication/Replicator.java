@@ -354,6 +354,13 @@ public final class Replicator {
   }
 
   private final class Events implements Peers.Listener, Storage.Listener {
+    private final ReplicaPrefetcher prefetcher = new ReplicaPrefetcher(replicasByShard);
+
+    @Override
+    public void prefetchMessages(List<Message> messages) {
+      prefetcher.prefetchReplicas(messages);
+    }
+
     @Override
     public void onMessage(Peer sender, Message message) {
       context.peers().getProbeSchedule().recordMessage();

@@ -10,6 +10,8 @@ import io.gemlog.replication.Replicator;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.ConnectionRelay;
+import io.gemlog.runtime.PrefetchingHandler;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.MutableReference;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Checks the handshake of an accepted connection, then passes it to a client session, a client
  * relay or a peer link.
  */
-final class InboundConnection implements ConnectionHandler {
+final class InboundConnection implements PrefetchingHandler {
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ServerContext server;
@@ -45,6 +47,13 @@ final class InboundConnection implements ConnectionHandler {
   private void closeIfUnidentified() {
     if (delegate == null || (delegate instanceof ConnectionRelay relay && !relay.isOpen())) {
       connection.close();
+    }
+  }
+
+  @Override
+  public void prefetchMessages(List<Message> messages) {
+    if (delegate instanceof PrefetchingHandler prefetching) {
+      prefetching.prefetchMessages(messages);
     }
   }
 

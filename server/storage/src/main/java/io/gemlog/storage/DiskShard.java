@@ -172,6 +172,11 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public long prefetchRecords() {
+    return state.prefetchRecords();
+  }
+
+  @Override
   public void prefetchRequestedLogs() {
     groupCommit.applyQueue.applyRecords();
     entryReader.prefetchTails();

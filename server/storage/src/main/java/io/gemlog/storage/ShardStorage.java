@@ -64,6 +64,9 @@ public interface ShardStorage extends RecordLog {
   /** Returns the shortest TTL of any log, or -1 if none has one, without reading the disk. */
   long getMinTtlSeconds();
 
+  /** Loads the queue of uncommitted records into the CPU cache, and returns an arbitrary value. */
+  long prefetchRecords();
+
   /** Hints that the log's state and last entry are about to be read, together with other logs. */
   void requestPrefetch(LogName name);
 

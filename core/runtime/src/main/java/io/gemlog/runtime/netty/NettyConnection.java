@@ -755,9 +755,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
    */
   private @Nullable ByteReader deliverMessages(@Nullable ByteReader startedPayload, ByteBuf input) {
     ByteReader payload = startedPayload;
-    while (state == State.OPEN && !loop.isStopped()) {
+    while (isDelivering()) {
       Message message;
-      List<Message> following = List.of();
+      List<Message> batch = null;
       try {
         while (payload == null || !payload.hasRemaining()) {
           payload = parser.readPayload(input);
@@ -772,9 +772,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           return payload;
         }
         message = MessageCodec.readMessage(payload.limitListElements(maxListElements));
-        if (payload.hasRemaining() && handler instanceof PrefetchingHandler prefetching) {
-          following = readFollowingMessages(payload);
-          prefetching.prefetchMessages(following);
+        if (!fromClient
+            && payload.hasRemaining()
+            && handler instanceof PrefetchingHandler prefetching) {
+          batch = readBatch(message, payload);
+          prefetching.prefetchMessages(batch);
         }
       } catch (MalformedDataException e) {
         refuse(SessionMessage.Goodbye.MALFORMED_INPUT + e.getMessage());
@@ -782,22 +784,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       }
       payload = payload.hasRemaining() ? payload : null; // A large frame is garbage from here on.
       deliverMessage(message);
-      for (int index = 0;
-          index < following.size() && state == State.OPEN && !loop.isStopped();
-          index++) {
-        deliverMessage(following.get(index));
+      for (int index = 1; batch != null && index < batch.size() && isDelivering(); index++) {
+        deliverMessage(batch.get(index));
       }
     }
     return null;
   }
 
   /** A malformed message ends the connection, so those before it in the batch may be lost too. */
-  private List<Message> readFollowingMessages(ByteReader payload) {
+  private List<Message> readBatch(Message first, ByteReader payload) {
     List<Message> messages = new ArrayList<>(MAX_PREFETCHED_MESSAGES);
+    messages.add(first);
     while (messages.size() < MAX_PREFETCHED_MESSAGES && payload.hasRemaining()) {
       messages.add(MessageCodec.readMessage(payload.limitListElements(maxListElements)));
     }
     return messages;
+  }
+
+  private boolean isDelivering() {
+    return state == State.OPEN && !loop.isStopped();
   }
 
   private void deliverMessage(Message message) {

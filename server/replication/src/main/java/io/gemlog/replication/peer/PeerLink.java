@@ -24,9 +24,10 @@ import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.replication.control.ViewLease;
 import io.gemlog.replication.control.ViewTracker;
 import io.gemlog.runtime.Connection;
-import io.gemlog.runtime.ConnectionHandler;
+import io.gemlog.runtime.PrefetchingHandler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * One connection to another data server. It enforces the view rule: a message is delivered only
  * when the local view is at least as new as the sender's was.
  */
-final class PeerLink implements ConnectionHandler {
+final class PeerLink implements PrefetchingHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
 
   private static final int SMALL_MESSAGE_BYTES = 64;
@@ -137,6 +138,11 @@ final class PeerLink implements ConnectionHandler {
   /** An unknown process is asked for its whole view, which shows if this server is a copy. */
   void fetchView() {
     connection.send(new FetchView(established ? view.getIndex() : 0, false));
+  }
+
+  @Override
+  public void prefetchMessages(List<Message> messages) {
+    peers.getListener().prefetchMessages(messages);
   }
 
   @Override

@@ -54,6 +54,9 @@ public final class Peers {
   public interface Listener {
     void onMessage(Peer sender, Message message);
 
+    /** See {@link io.gemlog.runtime.PrefetchingHandler}. */
+    default void prefetchMessages(List<Message> messages) {}
+
     /** A new link carries messages to {@code peer}. Earlier messages may have been lost. */
     void onConnected(Peer peer);
 

@@ -32,6 +32,10 @@ final class RecordQueue {
     this.account = account;
   }
 
+  int prefetchSlots() {
+    return charges[head] + (records[head] == null ? 0 : 1);
+  }
+
   int getSize() {
     return size;
   }

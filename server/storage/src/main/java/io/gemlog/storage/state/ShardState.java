@@ -109,6 +109,10 @@ public final class ShardState {
     return commitSequence;
   }
 
+  public long prefetchRecords() {
+    return suffix.prefetchSlots();
+  }
+
   public long getLastSequence() {
     return commitSequence + suffix.getSize();
   }
