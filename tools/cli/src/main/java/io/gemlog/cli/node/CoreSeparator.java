@@ -48,14 +48,18 @@ final class CoreSeparator {
   // The fields of a thread's stat file, counted after its name, and the unit of its times.
   private static final int USER_TIME_INDEX = 11;
   private static final int SYSTEM_TIME_INDEX = 12;
+  private static final int THREAD_COUNT_INDEX = 17;
   private static final int CORE_INDEX = 36;
   private static final long TICK_NANOS = 10_000_000;
 
-  private record LoopSample(long timeNanos, long cpuNanos, int core) {}
+  private record LoopSample(long timeNanos, long cpuNanos, int core, int threadCount) {}
 
   private final int loopThreadId;
   private final int processorCount;
   private int reservedCore = NO_CORE;
+
+  /** The threads of the process at the last {@link #reserveCore}. */
+  private int threadCount;
 
   CoreSeparator(int loopThreadId, int processorCount) {
     this.processorCount = processorCount;
@@ -97,6 +101,8 @@ final class CoreSeparator {
           }
         } else if (reservedCore != NO_CORE && sample.core != reservedCore) {
           reserveCore(sample.core);
+        } else {
+          separateNewThreads(sample.threadCount);
         }
       }
     } catch (Throwable cause) {
@@ -104,10 +110,20 @@ final class CoreSeparator {
     }
   }
 
+  /** A worker starts with its first task, as in a catch-up, and inherits the cores of the loop. */
+  void separateNewThreads(int currentThreadCount) throws Throwable {
+    if (reservedCore != NO_CORE && currentThreadCount != threadCount) {
+      reserveCore(reservedCore);
+    }
+  }
+
   private LoopSample readSample() throws IOException {
     String[] fields = readStatFields(THREADS_DIRECTORY.resolve(Integer.toString(loopThreadId)));
     return new LoopSample(
-        System.nanoTime(), parseCpuNanos(fields), Integer.parseInt(fields[CORE_INDEX]));
+        System.nanoTime(),
+        parseCpuNanos(fields),
+        Integer.parseInt(fields[CORE_INDEX]),
+        Integer.parseInt(fields[THREAD_COUNT_INDEX]));
   }
 
   static String[] readStatFields(Path threadDirectory) throws IOException {
@@ -124,6 +140,7 @@ final class CoreSeparator {
   /** Gives the workers the cores of the loop, except for {@code core} if there is another. */
   void reserveCore(int core) throws Throwable {
     reservedCore = core;
+    threadCount = readSample().threadCount;
     BitSet allCores = ThreadAffinity.getCores(loopThreadId);
     BitSet loopCores = (BitSet) allCores.clone();
     BitSet otherCores = (BitSet) allCores.clone();

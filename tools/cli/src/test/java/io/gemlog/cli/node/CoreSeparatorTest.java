@@ -65,6 +65,29 @@ final class CoreSeparatorTest {
     }
   }
 
+  @Test
+  void movesAWorkerThatStartsLater() throws Throwable {
+    int loopId = CoreSeparator.getCurrentThreadId();
+    BitSet allCores = ThreadAffinity.getCores(loopId);
+    assumeTrue(allCores.cardinality() > 1);
+    int loopCore = allCores.nextSetBit(0);
+    CoreSeparator separator = new CoreSeparator(loopId, allCores.cardinality());
+    try (ExecutorService worker = createThread(Storage.TRANSFER_WORKER_NAME)) {
+      try {
+        separator.reserveCore(loopCore);
+        int workerId = worker.submit(CoreSeparator::getCurrentThreadId).get();
+        assertThat(ThreadAffinity.getCores(workerId)).isEqualTo(allCores);
+
+        // Threads of this JVM may have ended meanwhile, so its real count could be unchanged.
+        separator.separateNewThreads(Integer.MAX_VALUE);
+
+        assertThat(ThreadAffinity.getCores(workerId).stream()).doesNotContain(loopCore);
+      } finally {
+        separator.reserveCore(CoreSeparator.NO_CORE);
+      }
+    }
+  }
+
   private static ExecutorService createThread(String name) {
     return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
   }
