@@ -262,6 +262,87 @@ test("an offline edit in IndexedDB is appended although a snapshot has it", asyn
   expect((await loadDocument(log)).getText()).toBe("one two");
 });
 
+test.fails(
+  "an edit beside the insertion is visible if its page closes unchecked, after the replacement",
+  async () => {
+    await storeWrongSnapshot("closed", "one two", prependWord);
+    const client = blockFirstCheck(openClient(url));
+    const { provider, text } = await loadEditor(client, "closed");
+    await replaceWrongSnapshot("closed");
+    text.insert(1, "r");
+
+    await provider.flush();
+    provider.destroy();
+
+    expect((await loadDocument("closed")).getText()).toBe("brad one two");
+  },
+);
+
+test("the editor that replaces the snapshot appends what another's edit depends on", async () => {
+  await storeWrongSnapshot("other", "one two", prependWord);
+  const author = await loadEditor(blockFirstCheck(openClient(url)), "other");
+  const client = openClient(url);
+  vi.spyOn(client, "putSnapshot").mockImplementationOnce(
+    async (...parameters) => {
+      author.text.insert(1, "r");
+      await author.provider.flush();
+      author.provider.destroy();
+      return client.putSnapshot(...parameters);
+    },
+  );
+
+  openEditor(client, "other");
+
+  // The entries are the text, the replacement's empty one, the edit and the insertion.
+  await pollValue(() => client.getLastEntryNumber("other")).toBe(4);
+  await (await loadDocument("other")).provider.compact();
+  expect((await loadDocument("other")).getText()).toBe("brad one two");
+});
+
+test("an offline edit survives a snapshot that deletes its key or its parent", async () => {
+  const prefix = "collected/";
+  const log = `${prefix}root`;
+  const { provider, doc } = await loadDocument(log);
+  const fields = doc.getMap("fields");
+  fields.set("title", "saved");
+  fields.set("body", new Y.Text("one"));
+  await provider.flush();
+  provider.destroy();
+  const tab = await browser.openTab();
+  onTestFinished(() => tab.close());
+  const proxy = await FaultProxy.start(url);
+  onTestFinished(() => proxy.stop());
+  const options = { url: proxy.url, prefix };
+  await tab.evaluate(async (options) => {
+    const page = new gemlog.PageWorkspace(options);
+    await new Promise((resolve) => page.provider.once("sync", resolve));
+    page.provider.disconnect();
+    const fields = page.root.getMap("fields");
+    fields.set("title", "offline");
+    (fields.get("body") as Y.Text).insert(3, " two");
+    page.destroyProviders();
+    page.client.close();
+  }, options);
+  doc.clientID = 2 ** 32;
+  fields.set("title", "bad");
+  fields.delete("body");
+  await putSnapshot(provider.client, log, doc);
+  await tab.reload();
+
+  const page = await tab.evaluateHandle(
+    (options) => new gemlog.PageWorkspace(options),
+    options,
+  );
+
+  await pollValue(() => page.evaluate((page) => page.getState())).toMatchObject(
+    { errorCode: "wrong-snapshot" },
+  );
+  expect((await loadDocument(log)).doc.getMap("fields").toJSON()).toEqual({
+    title: "offline",
+    body: "one two",
+  });
+});
+
 test("a key that only the snapshot sets does not delete a later value", async () => {
   const { provider, doc, text } = await openUnchecked("map", (doc) => {
     doc.clientID = 2 ** 32; // The highest id wins a conflict.

@@ -254,12 +254,7 @@ export class DocumentSync {
     const unverified = getUnverifiedContent(binding);
     this.hadPendingDeletions = doc.store.pendingDs !== null;
     try {
-      Y.transact(
-        doc,
-        (transaction) => unverified.trackDerivedDeletions(transaction, action),
-        origin,
-        /* local= */ false,
-      );
+      unverified.runTransaction(doc, origin, action);
     } catch (observerError) {
       onError(toError(observerError));
     }

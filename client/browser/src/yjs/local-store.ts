@@ -237,21 +237,18 @@ export class LocalStore {
     } catch (error) {
       return onError(toError(error));
     }
+    const unverified = getUnverifiedContent(binding);
     try {
-      Y.transact(
+      unverified.runTransaction(
         doc,
-        (transaction) =>
-          getUnverifiedContent(binding).trackDerivedDeletions(
-            transaction,
-            () => Y.applyUpdate(doc, update),
-            editedRanges,
-          ),
         this,
-        /* local= */ false,
+        () => Y.applyUpdate(doc, update),
+        editedRanges,
       );
     } catch (observerError) {
       onError(toError(observerError));
     }
+    unverified.retainIfCollected(update, doc, editedRanges);
     const isPending = !isIntegrated(update, doc);
     if (isPending) {
       this.pendingUpdates.push(update);

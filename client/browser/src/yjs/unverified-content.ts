@@ -15,6 +15,8 @@ import type { LogBinding } from "./context.js";
 import { encodeStructs } from "./split-update.js";
 import type { StoredDocument } from "./stored-document.js";
 
+const collectNothing = () => false;
+
 const contentByBinding = new WeakMap<LogBinding, UnverifiedContent>();
 
 /** Like `binding`, the result outlasts the document's provider. */
@@ -34,6 +36,9 @@ export class UnverifiedContent {
   /** The position of a snapshot with changes that are in no entry, which is yet to be replaced. */
   wrongSnapshotEntryNumber?: number;
 
+  /** The unsaved restored updates with content that the document lacks. They must be appended first. */
+  collectedUpdates: Uint8Array[] = [];
+
   isEmpty(): boolean {
     const { insertions, deletions } = this.ranges;
     return insertions.clients.size + deletions.clients.size === 0;
@@ -49,23 +54,58 @@ export class UnverifiedContent {
   }
 
   /**
-   * Runs `applyUpdates` in `transaction`, and adds what that deletes beyond `editedRanges`. An unverified
-   * insertion deletes any value that loses a conflict with it.
+   * Runs `applyUpdates` in a remote transaction, and adds what that deletes beyond `editedRanges`. Unverified
+   * changes may delete unsaved edits, whose content the sender still needs, and values that lose a conflict.
    */
-  trackDerivedDeletions(
-    transaction: Y.Transaction,
+  runTransaction(
+    doc: Y.Doc,
+    origin: unknown,
     applyUpdates: () => void,
     editedRanges: RangeSet = Y.createDeleteSet(),
   ): void {
-    // Deletions that have waited for their content may be unsaved edits.
-    const hadPendingDeletions = transaction.doc.store.pendingDs !== null;
-    applyUpdates();
-    if (this.ranges.insertions.clients.size > 0 && !hadPendingDeletions) {
-      this.ranges.deletions = Y.mergeDeleteSets([
-        this.ranges.deletions,
-        subtractRanges(transaction.deleteSet, editedRanges),
-      ]);
+    if (this.isEmpty()) {
+      return Y.transact(doc, applyUpdates, origin, /* local= */ false);
     }
+    // Deletions that have waited for their content may be unsaved edits.
+    const hadPendingDeletions = doc.store.pendingDs !== null;
+    const applyAndTrack = ({ deleteSet }: Y.Transaction) => {
+      applyUpdates();
+      if (!hadPendingDeletions) {
+        this.addDeletions(subtractRanges(deleteSet, editedRanges));
+      }
+    };
+    const { gcFilter } = doc;
+    doc.gcFilter = collectNothing;
+    try {
+      Y.transact(doc, applyAndTrack, origin, /* local= */ false);
+    } finally {
+      doc.gcFilter = doc.gcFilter === collectNothing ? gcFilter : doc.gcFilter;
+    }
+  }
+
+  /** Must follow the application of a restored `update`. Yjs drops an insertion into a collected parent. */
+  retainIfCollected(
+    update: Uint8Array,
+    { store }: Y.Doc,
+    editedRanges: RangeSet,
+  ): void {
+    const isCollected = (struct: Struct) =>
+      struct instanceof Y.Item &&
+      struct.id.clock < Y.getState(store, struct.id.client) &&
+      (Y.getItem(store, struct.id) as unknown) instanceof Y.GC;
+    const collected = this.isEmpty()
+      ? []
+      : Y.decodeUpdate(update).structs.filter(isCollected);
+    if (collected.length > 0) {
+      this.collectedUpdates.push(update);
+      this.addDeletions(
+        subtractRanges(getStructRanges(collected), editedRanges),
+      );
+    }
+  }
+
+  private addDeletions(ranges: RangeSet): void {
+    this.ranges.deletions = Y.mergeDeleteSets([this.ranges.deletions, ranges]);
   }
 
   removeRanges(verified: ContentRanges): void {

@@ -27,6 +27,7 @@ export class UpdateSender {
   error?: Error;
   private running = false;
   private hasAppended = false;
+  private prependedCount = 0;
   /** The appended entries that `stored` may not have received yet. */
   private acknowledgedEntries: Entry[] = [];
 
@@ -70,8 +71,11 @@ export class UpdateSender {
       }
       if (this.queue.updates.length === 0) {
         this.error = undefined;
+        getUnverifiedContent(this.context.binding).collectedUpdates = [];
+        this.prependedCount = 0;
         break;
       }
+      this.prependCollectedUpdates();
       this.splitFirstUpdate();
       await this.sendBatch(this.queue.updates);
     }
@@ -79,7 +83,21 @@ export class UpdateSender {
     this.context.onStateChange();
   }
 
+  /** Yjs keeps the first struct with an id, so these must precede the document's empty ones. */
+  private prependCollectedUpdates(): void {
+    const { collectedUpdates } = getUnverifiedContent(this.context.binding);
+    this.queue.updates.unshift(
+      ...collectedUpdates.slice(this.prependedCount).map((update) => ({
+        update: this.stored.omitStoredInsertions(update),
+        version: 0,
+        isAtomic: false,
+      })),
+    );
+    this.prependedCount = collectedUpdates.length;
+  }
+
   private compareDocuments(): QueuedUpdate[] {
+    this.prependedCount = 0;
     const { doc, progress } = this.context;
     const update = this.stored.findMissingUpdate(doc, this.getOmittedRanges());
     if (!update) {
