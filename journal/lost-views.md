@@ -33,7 +33,7 @@ In the second, the late servers have the entries. A fence above all lost version
 
 ## Disks that return
 
-With one lost view enough, every start before a volume is mounted would need `admin reopen`. A registration therefore carries the index of the disk's stored view. If that disk is the intact one whose view was lost, and the index is not above that of the reboot, it has acted on no lost decision. Once no view is lost, the fence loses its flag. A later view, or another reboot of the controllers while the server has its substitute disk, leaves the decision to the operator.
+With one lost view enough, every start before a volume is mounted would need `admin reopen`. A registration therefore carries the index of the disk's stored view. If that disk is the intact one whose view was lost, and the index is not above that of the reboot, it has acted on no lost decision. Once none of a shard's views is lost, its wait ends. The first version required that of all servers, since a stored proposal may name any; a tester (a model) showed that one dead spare server then blocked every shard. An undecided proposal, a later view, or another reboot of the controllers while the server has its substitute disk, leaves the decision to the operator.
 
 ## The same mistake elsewhere
 
@@ -52,4 +52,4 @@ With one lost view enough, every start before a volume is mounted would need `ad
 
 After a reboot of several controllers, the shards of one lost disk need `admin reopen --all`, also after `declare-lost`, and any other stopped server blocks them until it starts or is declared lost. Crashes, and reboots of servers or of one controller at a time, cause no such wait. Six scenarios that expected service there now run the advised command. `Register`, `StoredView` and the records of servers and shards gain fields.
 
-**Tests.** On real processes, both histories reused entry 2 before, and are refused now; after the late servers had started, `admin reopen` kept both entries. Two volumes that returned needed no operator. `RandomLostViewScenarioTest` failed in 3 of 60 seeds before, and passes 300. `LostViewsScenarioTest`, `MovedShardViewScenarioTest`; `reboots.pml` with `LOST=2` (706,997 states), and its rules `LOST_VIEW`, `ALL_VIEWS`, `EARLIER_VIEW` and `ALL_DISKS`.
+**Tests.** On real processes, both histories reused entry 2 before, and are refused now; after the late servers had started, `admin reopen` kept both entries. Two volumes that returned needed no operator. `RandomLostViewScenarioTest` failed in 3 of 60 seeds before, and passes 300. `LostViewsScenarioTest`, `MovedShardViewScenarioTest`; `reboots.pml` with `LOST=2` (615,966 states), and its rules `LOST_VIEW`, `ALL_VIEWS`, `EARLIER_VIEW`, `NO_PROPOSAL` and `ALL_DISKS`.

@@ -29,6 +29,7 @@
 #define ALL_VIEWS 13
 #define EARLIER_VIEW 14
 #define ALL_DISKS 15
+#define NO_PROPOSAL 16
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -79,6 +80,7 @@ hidden byte i, found, was_frozen, p1_holds, p2_holds;
 #define IS_FROZEN (((awaits_all_views -> ALL_SERVERS : DECIDING_SERVERS) & awaited_servers) != 0)
 #define COUNT(set) (((set) & 1) + (((set) >> 1) & 1) + (((set) >> 2) & 1))
 #define DECIDING_SERVERS (log.current.copies | possible_successors)
+#define HAS_LOST_VIEW ((DECIDING_SERVERS & lost_servers & ~awaited_servers) != 0)
 #define CAN_DECIDE (!IS_FROZEN && !awaits_operator && log.current.version < VERSIONS)
 
 inline copy_configuration(source, target) {
@@ -172,8 +174,9 @@ inline change_copies(s, new_members, new_copies) {
 
 /* The operator is asked only about lost disks: every other later configuration is adopted. */
 inline decide_shard() {
+  awaits_all_views = awaits_all_views && HAS_LOST_VIEW;
   WHEN(!IS_FROZEN || (!HAS(ALL_VIEWS) && (DECIDING_SERVERS & awaited_servers) == 0))
-    WHEN(awaits_all_views && lost_servers != 0)
+    WHEN(awaits_all_views)
       awaits_operator = true;
       for (i : 0 .. SERVERS - 1) {
         p1_holds = (stored[i].version <= log.current.version);
@@ -181,7 +184,7 @@ inline decide_shard() {
       }
     END;
     awaits_all_views = false;
-    awaits_operator = awaits_operator && lost_servers != 0
+    awaits_operator = awaits_operator && HAS_LOST_VIEW
   END
 }
 
@@ -214,7 +217,8 @@ end:
       CONTAINS(awaited_servers, s) && COUNT(lost_servers) < LOST && !CONTAINS(lost_servers, s) ->
       lost_servers = lost_servers | SET(s);
       if
-      :: !HAS(EARLIER_VIEW) || stored[s].version <= log.current.version ->
+      :: ((!HAS(EARLIER_VIEW) || stored[s].version <= log.current.version)
+          && (!HAS(NO_PROPOSAL) || proposed_successors[s] == 0)) ->
         returnable_servers = returnable_servers | SET(s)
       :: else -> tails[s] = 0
       fi;
@@ -248,7 +252,7 @@ end:
       proposed_successors[s] = 0;
       WHEN(was_frozen)
         awaits_all_views = (awaits_all_views
-          || (HAS(LOST_VIEW) && (DECIDING_SERVERS & lost_servers & ~awaited_servers) != 0));
+          || (HAS(LOST_VIEW) && HAS_LOST_VIEW));
         decide_shard()
       END;
       print_state('s')

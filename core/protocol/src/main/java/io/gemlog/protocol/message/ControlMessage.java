@@ -38,7 +38,8 @@ public sealed interface ControlMessage extends Message {
    * Asks for a new incarnation. It takes effect only if the server's incarnation is still {@code
    * expectedIncarnation} (0 for a new server). The process finds its {@code processId} in the view.
    *
-   * @param storedViewIndex the index of the view on {@code disk}, or 0 if that may lack some of it
+   * @param storedViewIndex the index of the view on {@code disk}, or 0 if that may lack some of it,
+   *     or has undecided proposals
    */
   record Register(
       int serverId,

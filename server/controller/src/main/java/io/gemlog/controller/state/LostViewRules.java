@@ -40,6 +40,11 @@ public final class LostViewRules {
     return state.getView().getServers().stream().anyMatch(server -> isViewLost(state, server.id()));
   }
 
+  private static boolean hasLostView(ClusterState state, int shard) {
+    return RebootRules.getDecidingServerIds(state, shard).stream()
+        .anyMatch(serverId -> isViewLost(state, serverId));
+  }
+
   static boolean isViewLost(ClusterState state, int serverId) {
     return state.getView().findServer(serverId) != null
         && state.getServerDetails(serverId).lostViewIndex > 0;
@@ -109,8 +114,7 @@ public final class LostViewRules {
     for (int shard : frozenShards) {
       if (!awaitsAllViews(state, shard)
           && !involvesOperator(state.getView().getShard(shard))
-          && RebootRules.getDecidingServerIds(state, shard).stream()
-              .anyMatch(serverId -> isViewLost(state, serverId))) {
+          && hasLostView(state, shard)) {
         state.getShardDetails(shard).lostViewIndex = rebootIndex;
       }
     }
@@ -118,10 +122,13 @@ public final class LostViewRules {
 
   /** Advances {@code shards}, which were frozen or fenced when a view was shown, lost or found. */
   static void decideShards(ClusterState state, List<Integer> shards) {
-    boolean hasLostView = !shards.isEmpty() && hasLostView(state);
     for (int shard : shards) {
       ShardConfiguration current = state.getView().getShard(shard);
       ShardDetails details = state.getShardDetails(shard);
+      boolean hasLostView = hasLostView(state, shard);
+      if (!hasLostView) {
+        details.lostViewIndex = 0;
+      }
       if (RebootRules.isFrozen(state, current)) {
         continue;
       }

@@ -78,7 +78,8 @@ public final class ViewStore {
 
     boolean diskReplaced =
         diskIncarnation == 0 || storage.getRecoveredState().damaged() || storage.isOtherCopy();
-    this.recoveredIndex = readable && !diskReplaced ? latest.getIndex() : 0;
+    this.recoveredIndex =
+        readable && !diskReplaced && log.getProposals().isEmpty() ? latest.getIndex() : 0;
     // Without its view, the server must not count as asked by a forced recovery.
     views.setStoredView(
         index ->
@@ -112,7 +113,8 @@ public final class ViewStore {
   }
 
   /**
-   * Returns the index of the view that the disk had at the start, or 0 if it may lack some of it.
+   * Returns the index of the view that the disk had at the start, or 0 if it may lack some of it or
+   * has undecided proposals.
    */
   long getRecoveredIndex() {
     return recoveredIndex;

@@ -70,6 +70,21 @@ final class MovedShardViewScenarioTest extends DiskExchangeScenario {
     assertUnavailable();
   }
 
+  @Test
+  void returningVolumeEndsTheWaitForServersThatStayDown() {
+    runFor(ofSeconds(2));
+    cluster.getNodes().forEach(this::powerOff);
+    List<Snapshot> volume = List.of(primary.getDisk().takeSnapshot());
+    wipe(primary);
+    startNodes(cluster.getControllers());
+    startNodes(List.of(primary, backup1, backup2));
+    assertUnavailable();
+
+    restartOnDisks(List.of(primary), volume);
+
+    assertEntries("a");
+  }
+
   private void moveShardAndLosePrimary() {
     List<ClusterNode> controllers = cluster.getControllers();
     List<Snapshot> oldDisks =
