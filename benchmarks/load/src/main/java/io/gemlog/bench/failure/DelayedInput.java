@@ -6,7 +6,9 @@ import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.EventLoop;
+import io.gemlog.runtime.PrefetchingHandler;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -67,13 +69,20 @@ final class DelayedInput {
     return delayNanos + linkIdleNanos - nowNanos;
   }
 
-  private final class DelayingHandler implements ConnectionHandler {
+  private final class DelayingHandler implements PrefetchingHandler {
     private final ConnectionHandler handler;
     private final Queue<DelayedMessage> messages = new ArrayDeque<>();
     private long packetEndNanos;
 
     DelayingHandler(ConnectionHandler handler) {
       this.handler = handler;
+    }
+
+    @Override
+    public void prefetchMessages(List<Message> batch) {
+      if (handler instanceof PrefetchingHandler prefetching) {
+        prefetching.prefetchMessages(batch);
+      }
     }
 
     @Override

@@ -7,7 +7,9 @@ import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.Network;
+import io.gemlog.runtime.PrefetchingHandler;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,7 +44,14 @@ record LossyNetwork(Network network, FaultFile faults, DelayedInput input) imple
   }
 
   private record CountingHandler(ConnectionHandler handler, FaultFile faults)
-      implements ConnectionHandler {
+      implements PrefetchingHandler {
+    @Override
+    public void prefetchMessages(List<Message> messages) {
+      if (handler instanceof PrefetchingHandler prefetching) {
+        prefetching.prefetchMessages(messages);
+      }
+    }
+
     @Override
     public void onMessage(Message message) {
       if (message instanceof ChangesResult result && result.page() != null) {

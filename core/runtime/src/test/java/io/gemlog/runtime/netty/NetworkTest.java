@@ -132,13 +132,13 @@ final class NetworkTest {
         };
     client.runOnLoop(() -> connection.complete(client.runtime.connect(address, handler)));
     Connection serverSide = takeNext(accepted);
-    List<Pong> messages = LongStream.range(0, 2 * lastIndex).mapToObj(Pong::new).toList();
+    List<Pong> messages = LongStream.range(0, 2L * lastIndex).mapToObj(Pong::new).toList();
 
     server.runOnLoop(() -> messages.forEach(serverSide::send));
     takeNext(serverHandler.closeEvents);
 
     assertThat(client.callOnLoop(() -> delivered)).isEqualTo(messages.subList(0, lastIndex + 1));
-    assertThat(prefetched).contains(new Pong(lastIndex + 1));
+    assertThat(prefetched).contains(new Pong(lastIndex + 1L));
   }
 
   @Test
