@@ -71,7 +71,9 @@ One entry for each design decision, with the options, their measurements and the
 - [Slowness is judged at the leader](slowness-at-the-leader.md)
 - [Failover at peak load](failover-at-peak-load.md)
 - [Repeating subscriptions behind the writes](paced-resubscription.md)
+- [What a moved subscription costs](moved-subscriptions.md)
 - [A ramp for the primaries of a new process](handoff-ramp.md)
+- [A server's return](returning-server.md)
 - [Planned changes](planned-changes.md)
 - [Overload](overload.md)
 - [Bulk work that still delays other clients](bulk-work-that-delays-others.md)

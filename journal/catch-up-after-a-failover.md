@@ -15,4 +15,4 @@
 
 **Wrong guesses.** That the load generator was the limit: with 14 loops, its busiest was at 60% outside the first 50 ms. That two partitions would use a two-core server better: they do not, since each pays for all client sockets again.
 
-**What remains.** Failure work still grows with the subscriptions, and they cost the survivors about 250 ms of long iterations. The design that would end this is for a client to name its subscriptions of a shard in one message, and to repeat only those whose logs the new primary reports as changed. Perhaps an eighth change in the first 250 ms. At 150,000 appends/s, five servers of two cores lack the capacity whatever the order.
+**What remains.** Failure work still grows with the subscriptions, and they cost the survivors about 250 ms of long iterations. The design that would end this is for a client to name its subscriptions of a shard in one message, and to repeat only those whose logs the new primary reports as changed. Perhaps an eighth change in the first 250 ms. [A later profile](moved-subscriptions.md) showed that this would save little. At 150,000 appends/s, five servers of two cores lack the capacity whatever the order.

@@ -1,5 +1,7 @@
 # A ramp for the primaries of a new process
 
+The ramp has been removed: [the receiver now sets the pace](returning-server.md).
+
 ## Problem
 
 A server's return cost more than its crash. In four runs of `gemline` on four servers of two cores, at 36,000 and 45,000 appends/s, the longest save after the restart was 465, 773, 1,075 and 4,256 ms. In the run with logs, saves stayed below 70 ms while the server joined as a backup. They rose when the handoffs began, 3 s later, and stayed high for 4 s.
