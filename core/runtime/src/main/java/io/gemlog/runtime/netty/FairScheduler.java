@@ -22,7 +22,7 @@ final class FairScheduler {
 
   static final long QUANTUM_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  /** Writes and held input get this, or as long as the sockets took, if that is more. */
+  /** Writes and held input get this, or twice the time of the flushes to many clients. */
   static final long MAX_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /**
@@ -58,7 +58,6 @@ final class FairScheduler {
   private @Nullable Runnable runningTask;
   private boolean inputStarted;
 
-  private long inputStartNanos;
   private long quantumEndNanos;
   private long sliceEndNanos;
   private long listenerNanos;
@@ -103,8 +102,7 @@ final class FairScheduler {
   void startInput() {
     if (!inputStarted) {
       inputStarted = true;
-      inputStartNanos = clock.getAsLong();
-      quantumEndNanos = inputStartNanos + INPUT_NANOS;
+      quantumEndNanos = clock.getAsLong() + INPUT_NANOS;
     }
   }
 
@@ -120,14 +118,12 @@ final class FairScheduler {
    * @param flushNanos how long the flushes to clients took in the previous iteration
    */
   void runSlice(long flushNanos) {
-    boolean hadInput = inputStarted;
     inputStarted = false;
     if (!hasTasks()) {
       return;
     }
     long nowNanos = clock.getAsLong();
-    long inputNanos = hadInput ? nowNanos - inputStartNanos : 0;
-    nowNanos = runTasks(writeTasks, nowNanos, Math.max(MAX_WRITE_NANOS, inputNanos));
+    nowNanos = runTasks(writeTasks, nowNanos, Math.max(MAX_WRITE_NANOS, 2 * flushNanos));
     long iterationNanos = Math.min(limitNanos, MAX_FLUSH_FACTOR * flushNanos);
     long endNanos =
         nowNanos + Math.max(MIN_BUDGET_NANOS, iterationNanos - (nowNanos - sliceEndNanos));

@@ -33,6 +33,9 @@ final class LoopThread implements FairExecutor {
   /** The number of flushes over which {@link #flushNanos} is averaged. */
   private static final int FLUSH_SMOOTHING = 256;
 
+  /** Above the input of a saturated iteration, which must not need a second round of flushes. */
+  private static final long MAX_RESPONSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   final FairScheduler fairScheduler;
 
   /** As one task, the flushes of a fan-out delay other work by one quantum. */
@@ -65,6 +68,9 @@ final class LoopThread implements FairExecutor {
   private long flushNanos;
 
   private int lastFlushCount;
+
+  /** Since when the clients' flushes have waited. */
+  private long firstFlushRequestNanos;
 
   private long extendedEndNanos = System.nanoTime();
 
@@ -162,6 +168,9 @@ final class LoopThread implements FairExecutor {
 
   /** Runs {@code flush} after the tasks of this iteration. */
   void requestFlush(Runnable flush, boolean toClient) {
+    if (toClient && clientFlushes.isEmpty()) {
+      firstFlushRequestNanos = System.nanoTime();
+    }
     (toClient ? clientFlushes : flushes).add(flush);
   }
 
@@ -231,6 +240,7 @@ final class LoopThread implements FairExecutor {
     }
     selecting = false;
     serveNodes();
+    flushClientsIfLate();
     if (!stopped) {
       fairScheduler.runSlice(flushNanos * lastFlushCount);
     }
@@ -269,6 +279,7 @@ final class LoopThread implements FairExecutor {
           () -> {
             nodeConnections.readConnections(transport);
             serveNodes();
+            flushClientsIfLate();
           });
     }
   }
@@ -282,6 +293,16 @@ final class LoopThread implements FairExecutor {
     }
   }
 
+  /** The backlog of a failover commits during the input, which can take tens of milliseconds. */
+  private void flushClientsIfLate() {
+    long maxDelayNanos = Math.max(MAX_RESPONSE_DELAY_NANOS, 4 * flushNanos * clientFlushes.size());
+    if (!clientFlushes.isEmpty() && System.nanoTime() - firstFlushRequestNanos > maxDelayNanos) {
+      while (!clientFlushes.isEmpty() && !stopped) {
+        clientFlushes.remove().run();
+      }
+    }
+  }
+
   /** A flush that is requested meanwhile waits for the next iteration. */
   private void flushClients() {
     lastFlushCount = clientFlushes.size();
@@ -291,6 +312,7 @@ final class LoopThread implements FairExecutor {
       flushNanos += (System.nanoTime() - startNanos - flushNanos) / FLUSH_SMOOTHING;
       serveNodesAndTimersIfDue();
     }
+    firstFlushRequestNanos = System.nanoTime();
     runFlushes();
   }
 

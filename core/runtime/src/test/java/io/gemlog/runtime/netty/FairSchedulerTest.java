@@ -24,7 +24,7 @@ class FairSchedulerTest {
   /** Overflows in the first quantum, as {@link System#nanoTime} may. */
   private long nowNanos = Long.MAX_VALUE - QUANTUM_NANOS / 2;
 
-  private long flushNanos = MAX_LIMIT_NANOS;
+  private long flushNanos = MAX_WRITE_NANOS / 2;
   private final List<Long> listenerTimes = new ArrayList<>();
   private final FairScheduler scheduler =
       new FairScheduler(() -> nowNanos, () -> listenerTimes.add(nowNanos));
@@ -110,11 +110,11 @@ class FairSchedulerTest {
   }
 
   @Test
-  void heldInputGetsAsMuchTimeAsTheSocketsTook() {
+  void heldInputGetsMoreTimeBehindTheSocketsOfManyClients() {
     addTasks(WRITE, 1000);
-    scheduler.startInput();
+    flushNanos = 50 * QUANTUM_NANOS;
 
-    assertThat(runSliceAfter(100 * QUANTUM_NANOS)).hasSize(100);
+    assertThat(runSliceAfter(0)).hasSize(100);
   }
 
   @Test
