@@ -25,14 +25,14 @@ final class LoadShedder {
   /** A longer round trip may be an outage, and does not lengthen the interval. */
   private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Shedding starts after this many saturated intervals. */
-  private static final int DECISION_INTERVALS = 4;
+  /** Shedding starts only after results have been saturated and late for this long. */
+  private static final long DECISION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A backlog is real once a request has spent this many intervals in queues. */
-  private static final int MIN_QUEUEING_INTERVALS = 3;
+  /** A longer interval, which ends with the next result, is partly an outage. */
+  private static final long MAX_COUNTED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Shedding ends after this long without a rejection. */
-  private static final long LIMIT_LIFETIME_NANOS = DECISION_INTERVALS * INTERVAL_NANOS;
+  private static final long LIMIT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A growing backlog is an overload once results have taken this share of the timeout. */
   private static final double MAX_LATENCY_TIMEOUT_SHARE = 0.5;
@@ -40,20 +40,25 @@ final class LoadShedder {
   /** It is also one after this share of the timeout, if no primary has changed meanwhile. */
   private static final double MAX_DURATION_TIMEOUT_SHARE = 0.75;
 
-  /** An interval is late if its mean latency exceeds this, or a quarter of the timeout. */
+  /** An interval is late if its mean latency exceeds the round trip by this much. */
   private static final long LATE_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Fewer results halve their rate by chance. */
+  private static final int MIN_SIGNIFICANT_COUNT = 64;
 
   private static final double MIN_PEAK_GROWTH = 1.005;
   private static final double MIN_TOTAL_GROWTH = 1.25;
   private static final double DECAY_FACTOR = 0.75;
   private static final double MAX_TARGET_TIMEOUT_SHARE = 0.5;
-  private static final int MIN_LIMIT_COUNT = 8;
+  private static final int MIN_LIMIT_COUNT = 2;
+  private static final int MIN_QUEUE_COUNT = 8;
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
   /** What the shedders of one client and one kind of request share. */
   static final class Group {
     private final LongSupplier nanoClock;
     private final AtomicInteger sheddingCount;
+    private volatile long rejectionNanos = Long.MIN_VALUE;
     private int requestCount;
     private long primaryChangeCount;
 
@@ -61,6 +66,10 @@ final class LoadShedder {
     Group(LongSupplier nanoClock, AtomicInteger sheddingCount) {
       this.nanoClock = nanoClock;
       this.sheddingCount = sheddingCount;
+    }
+
+    private boolean hasRejectedRecently(long nowNanos) {
+      return rejectionNanos > nowNanos - LIMIT_LIFETIME_NANOS;
     }
   }
 
@@ -81,14 +90,21 @@ final class LoadShedder {
   private long intervalNanos = INTERVAL_NANOS;
   private long intervalStartNanos;
   private int intervalStartCount;
+  private int intervalStartTotalCount;
   private int resultCount;
   private long latencySumNanos;
 
-  private int lateIntervals;
   private int saturatedIntervals;
 
-  /** The saturated intervals since the latest change of a primary. */
-  private int stableIntervals;
+  // For how long the intervals have been late, and saturated without a change of a primary.
+  private long lateNanos;
+  private long stableNanos;
+
+  /** The estimate from before the backlog, whose bursts of results look like a longer link. */
+  private long roundTripNanos;
+
+  private long minLatencyNanos = Long.MAX_VALUE;
+  private boolean backlogGrew;
 
   private long primaryChangeCount;
   private int saturationStartCount;
@@ -108,9 +124,16 @@ final class LoadShedder {
     this.group = group;
   }
 
-  /** Any thread may call this. */
-  boolean isShedding() {
-    return limitCount != UNLIMITED && group.nanoClock.getAsLong() < limitExpiryNanos;
+  /**
+   * Returns how many times the delay of the latest response a write needs before its deadline. That
+   * is 0 unless results have been late for a while, and more while the backlog grows.
+   */
+  int getDelayFactor(long nowNanos) {
+    if (lateNanos < DECISION_NANOS
+        || nowNanos - intervalStartNanos > 2 * MAX_COUNTED_INTERVAL_NANOS) {
+      return 0;
+    }
+    return backlogGrew || group.hasRejectedRecently(nowNanos) ? 3 : 2;
   }
 
   /**
@@ -120,7 +143,7 @@ final class LoadShedder {
   boolean rejectsRequest(int queueLength) {
     int limit = limitCount;
     return requestCount >= limit
-        && isShedding()
+        && group.nanoClock.getAsLong() < limitExpiryNanos
         && (queueLength >= Math.max(1, limit / Math.max(1, nonEmptyQueueCount))
             || (nonEmptyQueueCount >= limit
                 && group.nanoClock.getAsLong() < sharedBacklogEndNanos));
@@ -129,7 +152,9 @@ final class LoadShedder {
   /** Any thread may call this. */
   void recordRejection() {
     rejectedInInterval = true;
-    limitExpiryNanos = group.nanoClock.getAsLong() + LIMIT_LIFETIME_NANOS;
+    long nowNanos = group.nanoClock.getAsLong();
+    limitExpiryNanos = nowNanos + LIMIT_LIFETIME_NANOS;
+    group.rejectionNanos = nowNanos;
   }
 
   void recordDeadline(long deadlineNanos) {
@@ -153,10 +178,10 @@ final class LoadShedder {
     long latencyNanos = nowNanos - queuedAtNanos;
     resultCount++;
     latencySumNanos += latencyNanos;
+    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
     estimator.recordLatency(latencyNanos);
-    if (limitCount != UNLIMITED && queueLength == 0) {
-      sharedBacklogEndNanos =
-          latencyNanos > targetLatencyNanos ? nowNanos + intervalNanos : Long.MIN_VALUE;
+    if (queueLength == 0 && limitCount != UNLIMITED && latencyNanos > targetLatencyNanos) {
+      sharedBacklogEndNanos = nowNanos + LIMIT_LIFETIME_NANOS;
     }
     if (nowNanos - intervalStartNanos >= intervalNanos) {
       endInterval(nowNanos);
@@ -164,82 +189,104 @@ final class LoadShedder {
   }
 
   private void endInterval(long nowNanos) {
-    estimator.endInterval(
-        nowNanos - intervalStartNanos,
-        intervalNanos,
-        /* idle= */ Math.max(intervalStartCount, requestCount) < MIN_LIMIT_COUNT);
-    long roundTripNanos = estimator.getRoundTripNanos();
+    long elapsedNanos = nowNanos - intervalStartNanos;
     long timeoutNanos = latestDeadlineNanos - nowNanos;
     long meanLatencyNanos = latencySumNanos / resultCount;
-    // The requests of a shard in an outage raise the count, but not the latency of the results.
-    boolean saturated =
-        limitCount == UNLIMITED
-            && resultCount <= intervalStartCount
-            && meanLatencyNanos > intervalNanos / 2;
-    saturatedIntervals = saturated ? saturatedIntervals + 1 : 0;
-    stableIntervals =
-        saturated && primaryChangeCount == group.primaryChangeCount ? stableIntervals + 1 : 0;
-    primaryChangeCount = group.primaryChangeCount;
-    lateIntervals =
-        meanLatencyNanos > Math.min(LATE_LATENCY_NANOS, timeoutNanos / 4) ? lateIntervals + 1 : 0;
+    estimator.endInterval(
+        elapsedNanos,
+        intervalNanos,
+        /* idle= */ Math.max(intervalStartCount, requestCount) < MIN_QUEUE_COUNT);
+    updateDurations(elapsedNanos, meanLatencyNanos, timeoutNanos);
+    backlogGrew = group.requestCount > intervalStartTotalCount;
+
     // The first saturated interval may contain an outage, and understate the rate.
     double weight = saturatedIntervals > 2 || limitCount != UNLIMITED ? DECAY_FACTOR : 0;
     recentResults = weight * recentResults + resultCount;
-    recentNanos = weight * recentNanos + (double) (nowNanos - intervalStartNanos);
+    recentNanos = weight * recentNanos + (double) elapsedNanos;
     double resultsPerNano = recentResults / recentNanos;
-    saturationStartCount = saturatedIntervals == 0 ? group.requestCount : saturationStartCount;
     peakResultsPerNano = Math.max(resultsPerNano, limitCount == UNLIMITED ? 0 : peakResultsPerNano);
     // If the round trip outgrows the target, the limit lowers the rate, and the rate the limit.
-    boolean rateHalved = 2 * resultsPerNano < peakResultsPerNano;
+    boolean rateHalved =
+        2 * resultsPerNano < peakResultsPerNano
+            && peakResultsPerNano * DECISION_NANOS >= MIN_SIGNIFICANT_COUNT;
+    if (limitCount == UNLIMITED ? saturatedIntervals <= 2 : rateHalved) {
+      roundTripNanos = estimator.getRoundTripNanos();
+    }
     double maxTargetNanos = MAX_TARGET_TIMEOUT_SHARE * timeoutNanos;
     boolean shedding =
         limitCount == UNLIMITED
-            ? saturatedIntervals >= DECISION_INTERVALS
-                && (rejectedInInterval || isOverloaded(meanLatencyNanos, timeoutNanos))
+            ? isOverloaded(meanLatencyNanos, timeoutNanos, nowNanos)
             : nowNanos < limitExpiryNanos && !(rateHalved && roundTripNanos > maxTargetNanos);
     if (shedding && limitCount == UNLIMITED) {
       limitExpiryNanos = nowNanos + LIMIT_LIFETIME_NANOS;
     }
     if (limitCount == UNLIMITED || rateHalved) {
       peakResultsPerNano = resultsPerNano;
-      targetLatencyNanos =
-          Math.max(
-              (double) intervalNanos,
-              Math.min((double) MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos, maxTargetNanos));
+      double linkNanos =
+          (double) MIN_ROUND_TRIPS_PER_INTERVAL * (rateHalved ? roundTripNanos : minLatencyNanos);
+      targetLatencyNanos = Math.max((double) INTERVAL_NANOS, Math.min(linkNanos, maxTargetNanos));
     }
     group.sheddingCount.addAndGet(Boolean.compare(shedding, limitCount != UNLIMITED));
+    // Fast results show free capacity, which the rate of a caller with bursts would not.
+    boolean fast = limitCount != UNLIMITED && meanLatencyNanos < INTERVAL_NANOS / 8;
+    double count = Math.max(resultsPerNano * targetLatencyNanos, fast ? 2.0 * limitCount : 0);
     limitCount =
         shedding
-            ? Math.max(MIN_LIMIT_COUNT, (int) Math.round(resultsPerNano * targetLatencyNanos))
+            ? Math.max(MIN_LIMIT_COUNT, (int) Math.min(Math.round(count), UNLIMITED - 1))
             : UNLIMITED;
     if (!shedding && roundTripNanos < MAX_ROUND_TRIP_NANOS) {
       intervalNanos = Math.max(INTERVAL_NANOS, MIN_ROUND_TRIPS_PER_INTERVAL * roundTripNanos);
     }
-    if (!saturated || group.requestCount > saturationPeakCount * MIN_PEAK_GROWTH) {
+    if (saturatedIntervals == 0 || group.requestCount > saturationPeakCount * MIN_PEAK_GROWTH) {
       saturationPeakCount = group.requestCount;
     }
     rejectedInInterval = false;
     intervalStartNanos = nowNanos;
     intervalStartCount = requestCount;
+    intervalStartTotalCount = group.requestCount;
     resultCount = 0;
     latencySumNanos = 0;
+  }
+
+  private void updateDurations(long elapsedNanos, long meanLatencyNanos, long timeoutNanos) {
+    // The requests of a shard in an outage raise the count, but not the latency of the results.
+    boolean saturated =
+        limitCount == UNLIMITED
+            && meanLatencyNanos > intervalNanos / 2
+            && (resultCount <= intervalStartCount || meanLatencyNanos > elapsedNanos / 2);
+    boolean late =
+        meanLatencyNanos
+            > Math.min(
+                roundTripNanos + LATE_LATENCY_NANOS, MAX_LATENCY_TIMEOUT_SHARE * timeoutNanos);
+    long countedNanos = Math.min(elapsedNanos, MAX_COUNTED_INTERVAL_NANOS);
+    saturatedIntervals = saturated ? saturatedIntervals + 1 : 0;
+    saturationStartCount = saturated ? saturationStartCount : group.requestCount;
+    // The first late interval may be the end of an outage.
+    lateNanos = late ? Math.max(1, lateNanos == 0 ? 0 : lateNanos + countedNanos) : 0;
+    stableNanos =
+        saturated && primaryChangeCount == group.primaryChangeCount
+            ? stableNanos + countedNanos
+            : 0;
+    primaryChangeCount = group.primaryChangeCount;
   }
 
   /**
    * Judges by measured latencies only, since the rate of a failover or a noisy moment predicts
    * nothing. A constant count of requests indicates a caller that limits its own concurrency.
    */
-  private boolean isOverloaded(long meanLatencyNanos, long timeoutNanos) {
+  private boolean isOverloaded(long meanLatencyNanos, long timeoutNanos, long nowNanos) {
+    // Rejections for another server end the growth of the total.
     boolean growing =
-        group.requestCount
-            > Math.max(
-                saturationPeakCount * MIN_PEAK_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
-    boolean queueing = estimator.getQueueingNanos() > MIN_QUEUEING_INTERVALS * intervalNanos;
+        group.hasRejectedRecently(nowNanos)
+            || group.requestCount
+                > Math.max(
+                    saturationPeakCount * MIN_PEAK_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
     // The backlog began an interval before it saturated one.
-    long durationNanos = (stableIntervals + 1) * intervalNanos;
-    return growing
-        && lateIntervals >= DECISION_INTERVALS
-        && (meanLatencyNanos > MAX_LATENCY_TIMEOUT_SHARE * timeoutNanos
-            || (queueing && durationNanos > MAX_DURATION_TIMEOUT_SHARE * timeoutNanos));
+    long durationNanos = stableNanos + intervalNanos;
+    return (rejectedInInterval && stableNanos >= DECISION_NANOS)
+        || (growing
+            && lateNanos >= DECISION_NANOS
+            && (meanLatencyNanos > MAX_LATENCY_TIMEOUT_SHARE * timeoutNanos
+                || durationNanos > MAX_DURATION_TIMEOUT_SHARE * timeoutNanos));
   }
 }

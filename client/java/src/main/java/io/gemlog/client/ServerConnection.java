@@ -62,6 +62,9 @@ final class ServerConnection implements PrefetchingHandler {
    */
   private static final long REFUSED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** What a server sends without a ping, while it receives a large frame or holds the input. */
+  private static final Pong PROGRESS_REPORT = new Pong(/* viewIndex= */ 0);
+
   /** Receives the events of every connection. */
   interface Listener {
     void onReady(ServerConnection connection);
@@ -75,6 +78,7 @@ final class ServerConnection implements PrefetchingHandler {
     void onLoss(ServerConnection connection);
   }
 
+  final InputWindow inputWindow = new InputWindow();
   final WriteScheduler writeScheduler;
   final SubscriptionScheduler subscriptionScheduler;
   final LoadShedder writeShedder;
@@ -84,7 +88,7 @@ final class ServerConnection implements PrefetchingHandler {
   private final Address address;
   private final Backoff backoff;
   private final Alarm openAlarm;
-  private final PingTimer pingTimer = new PingTimer();
+  private final PingTimer pingTimer = new PingTimer(inputWindow);
   private @Nullable Connection socket;
   private boolean ready;
   private boolean followed;
@@ -229,6 +233,9 @@ final class ServerConnection implements PrefetchingHandler {
   /** Sends a message if the connection is ready. */
   void send(Message message) {
     if (ready) {
+      if (message instanceof Ping) {
+        pingTimer.recordPing();
+      }
       requireNonNull(socket).send(message);
     }
   }
@@ -302,7 +309,10 @@ final class ServerConnection implements PrefetchingHandler {
         timeoutTicks = MIN_TIMEOUT_TICKS;
       }
       if (message instanceof Pong) {
-        pingTimer.recordPong(pool.loop.getNanoTime());
+        if (!message.equals(PROGRESS_REPORT)) {
+          pingTimer.recordPong(pool.loop.getNanoTime());
+          writeScheduler.resumeWrites();
+        }
         subscriptionScheduler.handlePong();
       }
       pool.listener.onMessage(this, message);
@@ -380,6 +390,7 @@ final class ServerConnection implements PrefetchingHandler {
       recordInput(); // A large message is arriving.
     }
     silentTicks++;
+    inputWindow.handleTick();
     boolean used = followed || requestCount > 0 || subscriptionCount > 0;
     idleTicks = used ? 0 : idleTicks + 1;
     long queuedBytes = socket.getQueuedBytes();
@@ -395,9 +406,19 @@ final class ServerConnection implements PrefetchingHandler {
       close();
       pool.listener.onLoss(this);
     } else if ((used || queuedBytes > 0)
-        && silentTicks >= (awaitsResponse() ? REQUEST_PING_TICKS : SUBSCRIPTION_PING_TICKS)) {
+        && silentTicks
+            >= getDelayTicks()
+                + (awaitsResponse() ? REQUEST_PING_TICKS : SUBSCRIPTION_PING_TICKS)) {
       sendPing();
     }
+  }
+
+  /**
+   * Returns how much later to ping a slow server, and to give it up. A new connection would repeat
+   * its requests, and put their outcomes in doubt.
+   */
+  private int getDelayTicks() {
+    return (int) Math.min(2 * inputWindow.getDelayNanos() / TICK_NANOS, MIN_TIMEOUT_TICKS);
   }
 
   private boolean awaitsResponse() {
@@ -448,6 +469,7 @@ final class ServerConnection implements PrefetchingHandler {
     if (limitTicks == MIN_TIMEOUT_TICKS && hasOtherPath) {
       limitTicks = RELAY_TIMEOUT_TICKS;
     }
+    limitTicks += ready ? getDelayTicks() : 0;
     if (++unansweredTicks >= limitTicks) {
       long silenceMillis = TimeUnit.NANOSECONDS.toMillis(unansweredTicks * TICK_NANOS);
       if (ready) {
@@ -482,6 +504,7 @@ final class ServerConnection implements PrefetchingHandler {
       }
     }
     writeScheduler.clear();
+    inputWindow.discardUnreadBytes();
     pingTimer.cancelMeasurement();
     socket = null;
     relayed = false;

@@ -1,5 +1,7 @@
 package io.gemlog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -29,7 +31,7 @@ final class WriteCredit {
   /** In an overload, a write that has waited for this share of its timeout is rejected. */
   private static final int WAIT_TIMEOUT_DIVISOR = 4;
 
-  /** A write with this much time left is always sent. */
+  /** In an overload, a write needs at least this much time to be sent. */
   private static final long SUFFICIENT_REMAINING_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   private static final int OVERLOAD_GROWTH_DIVISOR = 16;
@@ -88,7 +90,7 @@ final class WriteCredit {
   /** Notes that an attempt timed out while other writes were waiting. */
   void recordAttemptTimeout(WriteRequest write, long nowNanos) {
     extendOverload(nowNanos);
-    if (!isLate(write, write.sentAtNanos)) {
+    if (!isLate(write, requireNonNull(write.marker).sentAtNanos(), SUFFICIENT_REMAINING_NANOS)) {
       // It timed out in a queue of the link or the primary, which this credit had permitted.
       congested = true;
       creditBytes =
@@ -101,13 +103,14 @@ final class WriteCredit {
     overloadEndNanos = nowNanos + OVERLOAD_LIFETIME_NANOS;
   }
 
-  /** Returns whether an attempt would probably time out, and leave its outcome unknown. */
-  boolean isTooLate(WriteRequest write, long nowNanos) {
-    return nowNanos < overloadEndNanos && !write.mayHaveEarlierEffect() && isLate(write, nowNanos);
+  /** Returns the time that an attempt needs before its deadline, which is 0 without an overload. */
+  long getMarginNanos(long nowNanos) {
+    return nowNanos < overloadEndNanos ? SUFFICIENT_REMAINING_NANOS : 0;
   }
 
-  private static boolean isLate(WriteRequest write, long sendNanos) {
-    return write.deadlineNanos - sendNanos < SUFFICIENT_REMAINING_NANOS
+  /** Returns whether {@code write} has waited, and has less than {@code marginNanos} left. */
+  static boolean isLate(WriteRequest write, long sendNanos, long marginNanos) {
+    return write.deadlineNanos - sendNanos < marginNanos
         && sendNanos - write.queuedAtNanos > getTimeoutNanos(write) / WAIT_TIMEOUT_DIVISOR;
   }
 

@@ -143,8 +143,9 @@ final class WriteQueue extends RequestQueue {
         long nowNanos = loop.getNanoTime();
         if (first.isDatedTooEarly()) {
           first.abort(Reason.TIMEOUT, "a retry could overtake an earlier write of unknown outcome");
-        } else if (credit.isTooLate(first, nowNanos)) {
+        } else if (isTooLate(first, nowNanos)) {
           credit.extendOverload(nowNanos);
+          getShedder().recordRejection();
           first.abort(
               Reason.BUFFER_FULL,
               "the shard is overloaded, and the write would not complete within its timeout");
@@ -154,6 +155,17 @@ final class WriteQueue extends RequestQueue {
         sendWaitingRequests();
       }
     }
+  }
+
+  /** Returns whether an attempt would probably time out, and leave its outcome unknown. */
+  private boolean isTooLate(WriteRequest write, long nowNanos) {
+    long marginNanos =
+        Math.max(
+            credit.getMarginNanos(nowNanos),
+            getShedder().getDelayFactor(nowNanos) * getPrimary().inputWindow.getLatencyNanos());
+    return marginNanos > 0
+        && !write.mayHaveEarlierEffect()
+        && WriteCredit.isLate(write, nowNanos, marginNanos);
   }
 
   private void sendWrites(int attemptLimit, long nowNanos) {
@@ -167,7 +179,7 @@ final class WriteQueue extends RequestQueue {
       WriteRequest write = requireNonNull(nextToSend);
       nextToSend = writes.getNext(write);
       attemptCount++;
-      write.sentAtNanos = nowNanos;
+      write.marker = primary.inputWindow.recordSent(write.getSizeBytes(), nowNanos);
       attemptBytes += write.getSizeBytes();
       // The refusals of two attempts on one connection are indistinguishable.
       write.inDoubt |= primary.equals(write.abandonedConnection);
@@ -177,7 +189,7 @@ final class WriteQueue extends RequestQueue {
         && !nextToSend.awaitsDependency()
         && attemptCount < attemptLimit
         && credit.admitsAttempt(attemptBytes)
-        && !credit.isTooLate(nextToSend, nowNanos)
+        && !isTooLate(nextToSend, nowNanos)
         && primary.writeScheduler.hasCapacity());
     if (!credit.admitsAttempt(attemptBytes)) {
       primary.measureRoundTrip(nowNanos);
@@ -189,6 +201,7 @@ final class WriteQueue extends RequestQueue {
     if (result instanceof WriteResult writeResult) {
       recordSuccess();
       WriteRequest write = (WriteRequest) request;
+      recordResponse(write);
       credit.recordResult(
           write, writeResult.creditBytes(), getPrimary().getRoundTripNanos(), loop.getNanoTime());
       if (nextToSend == null && !draining) {
@@ -201,9 +214,18 @@ final class WriteQueue extends RequestQueue {
     }
   }
 
+  /** The response to an abandoned attempt shows nothing about the current connection. */
+  private void recordResponse(WriteRequest write) {
+    if (write.connection != null && !write.mayHaveEarlierEffect()) {
+      write.connection.inputWindow.recordResponse(requireNonNull(write.marker), loop.getNanoTime());
+      write.connection.writeScheduler.resumeWrites();
+    }
+  }
+
   @Override
   void handleRefusal(Request request, Refusal refusal) {
     WriteRequest write = (WriteRequest) request;
+    recordResponse(write);
     if (!draining && !refusal.code().letsSuccessorsPass()) {
       draining = true;
       logsWithRefusedUpdates.clear();

@@ -67,8 +67,8 @@ final class WriteRequest extends Request {
 
   boolean applied;
 
-  /** The start of the latest attempt. */
-  long sentAtNanos;
+  /** That of the latest attempt, or null before the first. */
+  InputWindow.@Nullable Marker marker;
 
   /**
    * The highest creation time of the earlier writes to the shard that were reported as unknown. A

@@ -6,9 +6,9 @@ import java.util.PriorityQueue;
 
 /**
  * Sends the waiting writes of all shards to one server: oldest first, and no faster than the socket
- * accepts them. A write that must be repeated thus goes ahead of the newer ones, which keeps the
- * longest save short while a server works off a backlog. Owned by the loop. See
- * journal/failover-at-peak-load.md.
+ * and the {@link InputWindow} accept them. A write that must be repeated thus goes ahead of the
+ * newer ones, which keeps the longest save short while a server works off a backlog. Owned by the
+ * loop. See journal/failover-at-peak-load.md.
  */
 final class WriteScheduler {
   /** With this much unsent, writes stay in their queues, where older ones can still pass them. */
@@ -25,11 +25,13 @@ final class WriteScheduler {
     }
   }
 
+  private final EventLoop loop;
   private final ServerConnection connection;
   private final PriorityQueue<Turn> turns = new PriorityQueue<>();
   private final DeferredTask sendTask;
 
   WriteScheduler(EventLoop loop, ServerConnection connection) {
+    this.loop = loop;
     this.connection = connection;
     this.sendTask = new DeferredTask(loop, this::sendWrites);
   }
@@ -47,11 +49,21 @@ final class WriteScheduler {
     while (!turns.isEmpty() && hasCapacity()) {
       runNextTurn();
     }
+    if (!turns.isEmpty() && !connection.inputWindow.hasCapacity()) {
+      connection.measureRoundTrip(loop.getNanoTime());
+    }
+  }
+
+  /** Continues after a response, which may have opened the window. */
+  void resumeWrites() {
+    if (!turns.isEmpty()) {
+      sendTask.request();
+    }
   }
 
   /** Lets one write precede a query, since queries alone could keep the socket full for ever. */
   void onQueryStarting() {
-    if (!turns.isEmpty() && !hasCapacity()) {
+    if (!turns.isEmpty() && isSocketFull()) {
       runNextTurn();
     }
   }
@@ -62,7 +74,11 @@ final class WriteScheduler {
   }
 
   boolean hasCapacity() {
-    return connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return !isSocketFull() && connection.inputWindow.hasCapacity();
+  }
+
+  private boolean isSocketFull() {
+    return connection.getQueuedBytes() >= MAX_QUEUED_BYTES;
   }
 
   /** Forgets all turns. The queues must abandon their attempts, and ask again. */

@@ -177,8 +177,20 @@ class LoadShedderTest {
     shedder.recordResult(/* queueLength= */ 0, nowNanos - TimeUnit.SECONDS.toNanos(1));
     assertThat(shedder.rejectsRequest(0)).isTrue();
 
-    nowNanos += TimeUnit.MILLISECONDS.toNanos(250);
+    runQueue(1000, 2, 1);
+    assertThat(shedder.rejectsRequest(1)).isTrue();
     assertThat(shedder.rejectsRequest(0)).isFalse();
+  }
+
+  @Test
+  void periodicBurstsEndTheLimit() {
+    runQueue(20_000, 2, 1);
+    for (int burst = 0; burst < 20; burst++) {
+      rejections.clear();
+      runQueue(1, 100, 0);
+      runQueue(800, 0, 100);
+    }
+    assertThat(rejections).isEmpty();
   }
 
   @Test

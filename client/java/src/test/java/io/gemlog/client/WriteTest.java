@@ -515,17 +515,17 @@ class WriteTest {
     for (int step = 0; step < 1000; step++) {
       readRejected |= client.getState("log").isDone();
       readRejected |= client.getState("log").isDone();
-      // An empty queue is never rejected, so the second append finds the concurrent one there.
-      var first = client.append("log", DATA);
-      var second = first.thenCompose(_ -> client.append("log", DATA));
-      var concurrent = client.append("log", DATA);
       cluster.runForMillis(10);
       cluster.machines.getFirst().getProcess().execute(() -> primary.sendToAll(answers.remove()));
-      assertThat(List.of(second, concurrent))
-          .noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     assertThat(readRejected).isTrue();
+
+    scriptWrites((_, _) -> null);
+    for (int count = 0; count < 100; count++) {
+      assertThat(client.append("log", DATA)).isNotDone();
+      cluster.runForMillis(1);
+    }
   }
 
   @Test

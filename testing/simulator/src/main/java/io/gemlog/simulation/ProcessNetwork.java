@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The sockets of one process. The host of a bind address is ignored. */
 final class ProcessNetwork implements Network {
+  final ClientInputQueue clientInput;
   private final Simulation simulation;
   private final SimulatedMachine machine;
   private final SimulatedProcess process;
@@ -31,6 +32,7 @@ final class ProcessNetwork implements Network {
     this.simulation = simulation;
     this.machine = machine;
     this.process = process;
+    this.clientInput = new ClientInputQueue(machine);
   }
 
   @Override
@@ -85,12 +87,14 @@ final class ProcessNetwork implements Network {
   void flushConnections() {
     unflushedConnections.forEach(SimulatedConnection::flush);
     unflushedConnections.clear();
+    clientInput.endIteration(process);
   }
 
   void abortConnections() {
     // Pending events reach this object, and must not keep the ended node's memory.
     acceptors.clear();
     receivers.clear();
+    clientInput.clear();
     for (SimulatedConnection connection :
         List.copyOf(simulation.getNetwork().getOpenConnections())) {
       connection.abortIfOn(machine);

@@ -7,6 +7,7 @@ import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.MessageCodec;
 import io.gemlog.protocol.message.SessionMessage.Hello;
+import io.gemlog.protocol.message.SessionMessage.Role;
 import io.gemlog.protocol.message.VersionNegotiation;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -45,6 +46,8 @@ final class SimulatedConnection implements Connection {
   private @Nullable Hello sentHello;
   private long inboundBytes;
   private long readBytes;
+  private ByteReader frameReader = new ByteReader(NO_BYTES);
+  private boolean fromClient;
   private boolean inboundEnded;
   private boolean deliveryPending;
   private boolean readEnabled = true;
@@ -254,7 +257,9 @@ final class SimulatedConnection implements Connection {
   }
 
   private void readFrames() {
-    while (!closed
+    boolean frameComplete = readMessages();
+    while (frameComplete
+        && !closed
         && readEnabled
         && !inboundFrames.isEmpty()
         && inboundFrames.getFirst().arrivalNanos <= simulation.getNowNanos()) {
@@ -267,17 +272,31 @@ final class SimulatedConnection implements Connection {
         boolean refused = frame.type == FrameType.REFUSE;
         receiver.onClose(refused, refused ? "connection refused" : "connection closed by peer");
       }
-      ByteReader reader = new ByteReader(frame.bytes);
-      while (!closed && reader.hasRemaining()) {
-        Message message = MessageCodec.readMessage(reader);
-        negotiation.recordReceived(message);
-        machine.getProcess().chargeMessageCost();
-        receiver.onMessage(message);
-      }
+      frameReader = new ByteReader(frame.bytes);
+      frameComplete = readMessages();
     }
-    deliveryPending = false;
-    scheduleDelivery();
-    peer.notifyIfDrained();
+    if (frameComplete) {
+      deliveryPending = false;
+      scheduleDelivery();
+      peer.notifyIfDrained();
+    }
+  }
+
+  /** Returns false if the rest of the frame waits for a later iteration. */
+  private boolean readMessages() {
+    while (!closed && frameReader.hasRemaining()) {
+      SimulatedProcess process = machine.getProcess();
+      if (fromClient && !process.getSockets().clientInput.admitMessage(this::readFrames)) {
+        return false;
+      }
+      Message message = MessageCodec.readMessage(frameReader);
+      negotiation.recordReceived(message);
+      fromClient |= message instanceof Hello hello && hello.role() == Role.CLIENT;
+      process.chargeMessageCost();
+      requireNonNull(handler).onMessage(message);
+    }
+    frameReader = new ByteReader(NO_BYTES);
+    return true;
   }
 
   private void notifyIfDrained() {

@@ -26,6 +26,7 @@ public final class SimulatedMachine {
   private boolean powered = true;
   private long lastPowerLossNanos = -1;
   private long messageCostNanos;
+  private int maxClientMessages = Integer.MAX_VALUE;
   private long cpuStallEndNanos;
   private int maxProtocolVersion = PROTOCOL_VERSION;
 
@@ -126,6 +127,15 @@ public final class SimulatedMachine {
   /** Makes each message and datagram that is sent or received occupy the loop for {@code cost}. */
   public void setMessageCost(Duration cost) {
     messageCostNanos = cost.toNanos();
+  }
+
+  /** Makes an iteration handle at most {@code count} messages of clients, as a real loop does. */
+  public void setMaxClientMessages(int count) {
+    maxClientMessages = count;
+  }
+
+  int getMaxClientMessages() {
+    return maxClientMessages;
   }
 
   /** Keeps the event loop from starting an iteration until {@code duration} has passed. */

@@ -206,7 +206,10 @@ final class BulkWorkScenarioTest {
 
       forks.stream()
           .filter(CompletableFuture::isCompletedExceptionally)
-          .forEach(fork -> assertThat(fork.exceptionNow()).hasMessageContaining("timed out"));
+          .forEach(
+              fork ->
+                  assertThat(fork.exceptionNow())
+                      .hasMessageMatching(".*(timed out|within its timeout).*"));
       assertAtMost("failedForkCount", countFailures(forks), 0);
     }
 

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -90,7 +91,7 @@ final class ReadOverloadScenarioTest extends ShardScenario {
   @Test
   @ExpectedToFail(
       value = "reads queue for the primary's read threads until the client's overload limit",
-      withExceptions = AssertionError.class)
+      withExceptions = {AssertionError.class, CompletionException.class})
   void readsDoNotQueueWhileTheReadThreadsLackCpuTime() {
     assertThat(measureReadBacklog(/* stall= */ ofMillis(150))).isLessThan(ofSeconds(2));
   }
