@@ -43,3 +43,7 @@ While C2 is busy, the log's thread waits for the core up to four times as long a
 | The log's thread at nice -10, which needs root | 51 |
 
 None was adopted. The best saves 32 µs a wake-up, and a thread that waits behind a long slice, or at idle priority, can hold up a safepoint.
+
+## The disk
+
+A probe logged every write of the log above 8 ms, with three servers on one shared disk. During the import of the logs, beside flushes and new segments, writes took up to 51 ms. In the following 45 s of `gemline` one took 49 ms and no other over 16, although all three servers flushed every 3.5 s, and merged and deleted runs once.

@@ -32,7 +32,9 @@
 | Save p99 | 42, 55, 66 | 45, 35, 28 |
 | Longest save | 91, 247, 255 | 224, 148, 54 |
 
-The longest saves of both builds were no collections.
+The longest saves of both builds were no collections. Their cause is open: during one of 295 ms on a busy machine, no write of the log took 10 ms.
+
+In single runs on a busy machine, a later build with these and other changes was no worse than 345714a3 under `huge-entries` (p99 42 against 58 ms) or under `append-only` at 300,000/s (23 ms against a backlog of seconds).
 
 ## What failed
 

@@ -36,3 +36,15 @@ Peers cannot tell a drill from a suspension, and two suspensions in a minute del
 - A client that connects after the drills is as cold as before. Three servers have no spare, and never drill.
 - A drill closes no socket, so a crash has traps left.
 - About 45 ms remain between the decision and the last answer. A profile of that time has no dominant site: code that runs once per shard has run only a few times, and is still interpreted.
+
+## Measured again, with short collections
+
+A pause under the whole `gemline` at 50,000 appends/s on four servers of two cores, after 18 s of warm-up. The runs alternated on a busy machine, where one server and the generator had no quiet cores. Times are in ms.
+
+| Figure | Drills | No drills |
+|---|---|---|
+| Longest save in the pause | 152, 168, 209 | 209, 186, 136 |
+| Longest save in the 5 s before it | 241, 223, 187 | 136, 100, 84 |
+| Save p99 in those 5 s | 120, 135, 95 | 59, 55, 46 |
+
+Three further runs with drills had 106, 152 and 189 in the pause, and 96, 60 and 228 before it. So no gain showed, but the noise exceeds the 50 ms or so that are at stake. The seconds before the fault were worse in every pair, probably because drills were still under way. The drills stay until an idle machine has decided at the full peak.

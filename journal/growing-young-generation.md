@@ -44,3 +44,5 @@ The default limits cost a crash about 30 ms. They were chosen because a backlog 
 - **No option survives a fault at the full rate.** With a growing or a touched heap, with or without traps, a pause or crash gave longest saves of 2.1 to 8.0 s, and 856 to 57,885 failed saves (six runs, one of each). The server was removed in 75 to 497 ms. The five others then lack the capacity, and the return is worse than the fault. The next gain must come from the cost of a request.
 - The p50 of 24 to 29 ms is five iterations of a saturated loop, which no heap size changes.
 - The resident size after a load, and the start of a growing heap under load, were not measured.
+
+[Collection pauses](collection-pauses.md) has the design that replaced this one.
