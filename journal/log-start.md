@@ -28,7 +28,7 @@ So the first such trim of every log has a separate record, and that test counts 
 
 ## Cost
 
-About 25 bytes in each trim's record, and [two bits](trims-filled-the-log-index.md#the-mark-of-a-trim) in the index. Logs that earlier releases trimmed are `unknown` until their next trim. A browser client of 0.3.0 still infers the start from the numbers.
+About 25 bytes in each trim's record, and [one byte](trims-filled-the-log-index.md#the-mark-of-a-trim) in the index. Logs that earlier releases trimmed are `unknown` until their next trim. A browser client of 0.3.0 still infers the start from the numbers.
 
 ## Checks
 

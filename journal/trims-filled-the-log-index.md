@@ -12,10 +12,11 @@
 
 An independent tester of the fix (a model) showed a second way, which the [stored start](log-start.md) added. That mark is part of a log's shared summary, so a trim can create a summary. With 200 content types, trims took a full index to 139%, and 11 of 120 shards did not regain a replaced disk. Logs that all have one summary were not affected.
 
-The start is now two bits of the slot's sequence, and the shared summary lacks it. A read of a marked log merges the two, and the index keeps the latest result, so that the write that follows compares by identity. An unmarked log pays one shift and test. Marked logs of one shard with different summaries pay one merge for each request; that was not timed. The files are unchanged.
+The start is now a column of one byte for each slot, allocated when a shard first needs it, and the shared summary lacks it. A read of a marked log merges the two, and the index keeps the latest result, so that the write that follows compares by identity. An unmarked log pays one test. Marked logs of one shard with different summaries pay one merge for each request; that was not timed. The files are unchanged.
 
 | Rejected | Reason |
 |---|---|
+| Two bits of the slot's sequence | Built first. The seals of release 0.1.0 have sequences above 2^62, so logs of such shards stayed sealed, which `ArchivedSealScenarioTest` caught. |
 | Charging each summary twice in advance | It would have overfilled existing servers |
 | An uncharged second instance for each summary | The heap would still have grown without a bound |
 

@@ -28,8 +28,7 @@ public final class LogIndex {
 
   /**
    * The sequence of the last change, which is 0 in a free slot. The sign bit says that the log has
-   * a {@link LogState#createdAfter}. The next two are the index of its {@link LogStart} in {@link
-   * #STARTS}: no limit refuses a trim, so that property must not create a shared summary.
+   * a {@link LogState#createdAfter}.
    */
   private static final int SEQUENCE = 2;
 
@@ -37,9 +36,6 @@ public final class LogIndex {
    * From the top: whether the log exists, 31 bits of its first entry number, and 32 of its last.
    */
   private static final int ENTRY_NUMBERS = 3;
-
-  private static final int SEQUENCE_BITS = 61;
-  private static final long SEQUENCE_MASK = (1L << SEQUENCE_BITS) - 1;
 
   /** The properties that record a start, after those that record none. */
   private static final List<LogProperties> STARTS =
@@ -76,6 +72,12 @@ public final class LogIndex {
   /** By slot, without the start, and null if that leaves nothing. Null while no log has had any. */
   private @Nullable LogProperties @Nullable [] summaries;
 
+  /**
+   * By slot, the index of the log's {@link LogStart} in {@link #STARTS}. Null while no log has had
+   * one. No limit refuses a trim, so that property must not create a shared summary.
+   */
+  private byte @Nullable [] startIndexes;
+
   /** By slot, the remaining bits of both entry numbers. Null while these are all zero. */
   private long @Nullable [] highBits;
 
@@ -107,6 +109,7 @@ public final class LogIndex {
     Arrays.fill(words, 0);
     sharedSummaries = new SharedSummaries();
     trimmedCounts = null;
+    startIndexes = null;
     summaries = null;
     logCount = 0;
     deletedLogCount = 0;
@@ -131,6 +134,7 @@ public final class LogIndex {
     return (long) capacity
         * (SLOT_WORDS * Long.BYTES
             + (summaries == null ? 0 : Integer.BYTES)
+            + (startIndexes == null ? 0 : Byte.BYTES)
             + (highBits == null ? 0 : Long.BYTES)
             + (trimmedCounts == null ? 0 : Long.BYTES));
   }
@@ -168,7 +172,7 @@ public final class LogIndex {
 
   /** Returns the sequence of the log's last change, or 0. */
   public long getSequence(int slot) {
-    return words[slot + SEQUENCE] & SEQUENCE_MASK;
+    return words[slot + SEQUENCE] & ~SIGN_BIT;
   }
 
   /** Returns a hint at the log's last change in memory: see {@link ChangeBuffer}. */
@@ -210,9 +214,9 @@ public final class LogIndex {
       deletedLogCount--;
     }
     deletedLogCount += state.exists() ? 0 : 1;
-    int startIndex = getStartIndex(slot);
     if (!state.properties().equals(getSummary(slot))) {
-      startIndex = findStartIndex(state.properties());
+      int startIndex = findStartIndex(state.properties());
+      putStartIndex(slot, startIndex);
       replaceSummary(
           slot, startIndex == 0 ? state.properties() : LogStart.omitKey(state.properties()));
     }
@@ -221,8 +225,7 @@ public final class LogIndex {
     long createdAfter = state.createdAfter();
     long trimmedCount = createdAfter > 0 ? state.firstEntryNumber() - 1 - createdAfter : 0;
     trimmedCounts = putValue(trimmedCounts, slot, trimmedCount);
-    words[slot + SEQUENCE] =
-        sequence | (long) startIndex << SEQUENCE_BITS | (createdAfter > 0 ? SIGN_BIT : 0);
+    words[slot + SEQUENCE] = sequence | (createdAfter > 0 ? SIGN_BIT : 0);
     putEntryNumbers(slot, state);
   }
 
@@ -243,6 +246,7 @@ public final class LogIndex {
         freeSlot = slot;
       }
     }
+    putStartIndex(freeSlot, 0);
     Arrays.fill(words, freeSlot, freeSlot + SLOT_WORDS, 0);
     if (--logCount * 5L < capacity * 2L && capacity > MIN_CAPACITY) {
       resizeTable(Math.max(MIN_CAPACITY, Math.toIntExact(logCount * 7L / 5 + 1)));
@@ -251,6 +255,7 @@ public final class LogIndex {
 
   private void moveSlot(int source, int target) {
     System.arraycopy(words, source, words, target, SLOT_WORDS);
+    putStartIndex(target, getStartIndex(source));
     if (highBits != null) {
       highBits[target / SLOT_WORDS] = highBits[source / SLOT_WORDS];
     }
@@ -341,7 +346,16 @@ public final class LogIndex {
   }
 
   private int getStartIndex(int slot) {
-    return (int) ((words[slot + SEQUENCE] & ~SIGN_BIT) >>> SEQUENCE_BITS);
+    return startIndexes == null ? 0 : startIndexes[slot / SLOT_WORDS];
+  }
+
+  private void putStartIndex(int slot, int startIndex) {
+    if (startIndexes == null && startIndex != 0) {
+      startIndexes = new byte[capacity];
+    }
+    if (startIndexes != null) {
+      startIndexes[slot / SLOT_WORDS] = (byte) startIndex;
+    }
   }
 
   private static int findStartIndex(LogProperties summary) {
@@ -408,6 +422,8 @@ public final class LogIndex {
     highBits = highBits == null ? null : new long[newCapacity];
     long[] previousTrimmedCounts = trimmedCounts;
     trimmedCounts = trimmedCounts == null ? null : new long[newCapacity];
+    byte[] previousStartIndexes = startIndexes;
+    startIndexes = startIndexes == null ? null : new byte[newCapacity];
     words = new long[Math.multiplyExact(newCapacity, SLOT_WORDS)];
     capacity = newCapacity;
     for (int source = 0; source < previous.length; source += SLOT_WORDS) {
@@ -422,6 +438,9 @@ public final class LogIndex {
         }
         if (trimmedCounts != null && previousTrimmedCounts != null) {
           trimmedCounts[slot / SLOT_WORDS] = previousTrimmedCounts[source / SLOT_WORDS];
+        }
+        if (previousStartIndexes != null) {
+          putStartIndex(slot, previousStartIndexes[source / SLOT_WORDS]);
         }
         if (summaries != null && previousSummaries != null) {
           summaries[slot / SLOT_WORDS] = previousSummaries[source / SLOT_WORDS];

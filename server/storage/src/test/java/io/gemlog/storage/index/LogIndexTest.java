@@ -90,7 +90,11 @@ class LogIndexTest {
       for (int number = 1; number <= 600; number++) {
         NameHasher.Fingerprint fingerprint = computeFingerprint(number);
         index.putState(
-            index.prepareSlot(fingerprint), fingerprint, number, states.apply(number + offset), 0);
+            index.prepareSlot(fingerprint),
+            fingerprint,
+            Long.MAX_VALUE - number,
+            states.apply(number + offset),
+            0);
       }
     }
     for (int number = 1; number <= 400; number++) {
@@ -103,7 +107,7 @@ class LogIndexTest {
     for (int number = 401; number <= 600; number++) {
       int slot = loaded.findSlot(computeFingerprint(number));
       assertThat(loaded.getState(slot)).isEqualTo(states.apply(number));
-      assertThat(loaded.getSequence(slot)).isEqualTo(number);
+      assertThat(loaded.getSequence(slot)).isEqualTo(Long.MAX_VALUE - number);
     }
   }
 
