@@ -34,6 +34,12 @@ final class SlownessPolicy {
   /** Added while over a fifth of the other links are late. It is about a second of overdue time. */
   private static final int NOISE_MARGIN_PERMILLE = 100;
 
+  /**
+   * Added if the other links have recently been overdue at all, and no spare server permits an
+   * early verdict. Under equal loss, two links are often punctual for some seconds by chance.
+   */
+  private static final int COSTLY_MARGIN_PERMILLE = 250;
+
   /** Of the other links. It is the highest that ignores one bad path among three servers. */
   private static final int REFERENCE_PERCENTILE = 66;
 
@@ -176,6 +182,11 @@ final class SlownessPolicy {
     for (Map.Entry<Member, List<Link>> suspect : suspects.entrySet()) {
       List<Link> links = suspect.getValue();
       int permille = getPermille(links, /* percentile= */ 50);
+      int minPermille =
+          VERDICT_FACTOR * referencePermille
+              + (referencePermille > 0 && !mayDecideEarly.test(suspect.getKey())
+                  ? COSTLY_MARGIN_PERMILLE
+                  : marginPermille);
       // Packet loss delays the links in turn. Among noisy links, that needs more evidence.
       boolean isCorroborated =
           lateLinkCount == 0
@@ -184,7 +195,7 @@ final class SlownessPolicy {
           ? permille >= RELEASE_FACTOR * referencePermille
           : !isCommonCause
               && isCorroborated
-              && permille >= VERDICT_FACTOR * referencePermille + marginPermille
+              && permille >= minPermille
               && (countLinks(links, Lateness.LASTING) > 0
                   || (mayDecideEarly.test(suspect.getKey())
                       && tryAddServer(earlyServerIds, suspect.getKey(), maxEarlyCount)))) {
