@@ -17,6 +17,8 @@ Cores of all four servers, at `345714a3`:
 
 So the 3.9 cores are those of a JVM that is still warming up, and a third of the rest is wake-ups. Presence took under 3% of the gateway, and parsing requests about 1%, so neither was changed. Bypassing Netty for a write to a tab could save a tenth of that write.
 
+The fixes of 0.4.0 are not the cause. With 1,000 real providers at 1,000 edits a second, after 45 s, `92e86470` and `345714a3` took 0.55 and 0.54 cores in the gateways, 0.58 and 0.56 in the loops, and 2.97 and 3.06 in the clients. Their delivery p99 was 40 and 36 ms.
+
 ## The compilers
 
 Each server of one cluster got other options, while 3,000 tabs opened within seconds. The figures are percent of its core: the user time of both loops, and the compilers. The two halves are separate runs.
@@ -49,6 +51,8 @@ At normal priority, C2 then took 30% to 38% of the core when the first flush ran
 
 A survivor's profile, under 1,000 real providers, showed the core saturated for 200 ms after a suspension: C1 25%, C2 15%, the server loop 25% and the gateway 18%. At that load C2 had used 2.3 s and still had its priority, and C1 [compiled each method after eight calls](early-compilation.md). So C2 is also lowered once it is nearly idle after 1.25 s, and a server of one core has the JVM's default thresholds.
 
+In the next profile C2 had 4%, but C1 still 22%, probably for deoptimized methods. The thresholds thus only lowered its time before the fault, from 3.0 to 2.3 s. **Neither change showed a gain in latency:** the longest save and delivery were 164 and 266 ms, and 117 to 239 and 168 to 276 in the five runs before. A tab's move costs its new gateway about 0.6 ms of mostly interpreted code, and this load is too light for [drills](failover-drills.md), which move no tab anyway.
+
 ## Wake-ups
 
 The loops were expected to batch by themselves on a saturated core. They do not: each packet and each sync preempts the running thread, whose median run was 0.08 ms for the server loop and 0.12 ms for the gateway. The variants alternated every 3 s within one run, at 3,000 edits a second:
@@ -75,4 +79,4 @@ The latencies are mostly noise. In the calmest seconds, the p99 rose from 13 to 
 
 - A write to a tab takes 14 µs, nearly all in the kernel: 0.5 cores here. Only fewer writes would lower that.
 - Single seconds have a p99 of 80 to 250 ms. One was the zero-filling of new log segments by all four servers at once, 1.4 GB in 1.2 s on their shared disk. The trimming of the native heap was suspected for its period of 30 s, but takes 1 ms.
-- The report of twelve servers that used 12 cores at 4,500 appends/s was not reproduced or profiled.
+- Twelve servers were reported to use 12 cores at 4,500 appends/s, with 0.35 of each in the kernel for the loop. That was not reproduced: unpinned, under `append-only` at that rate, they used 3.5 cores, and each loop 0.055 in the kernel.
