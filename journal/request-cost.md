@@ -101,6 +101,16 @@ Later changes were profiled together with the [new scheduler](saves-first.md), w
 | `ReplicaPrefetcher`, over up to 32 messages of a peer's frame: streams, commits, decoding, dispatch and itself | 7.30 | 6.76 |
 | Everything outside the kernel, in one profile before all three and one after | 25.0 | 22.8 |
 
+The changes of the first table also ran side by side with their base, `fc466df8`, on 16 cores each of another VM, in six runs. Its host withheld 1.5% to 6% of the CPU time, the least in the last run, and both versions were overloaded in the first four.
+
+| Figure | Before | After |
+|---|---|---|
+| `gemline` at 75,000/s: thousand appends/s completed | 50, 70, 66, 63, 72, 75 | 66, 69, 75, 77, 75, 75 |
+| Its failed operations | 122, 100,520, 169,235, 3,703, 0, 0 | 0, 28,010, 101,288, 57,241, 0, 0 |
+| Its save p50 in the last two runs, ms | 358, 24 | 29, 17 |
+| The loops' user time in the last run, µs per append | 26.6 | 23.8 |
+| `append-only` at 200,000/s: that time in the last two runs | 10.0, 8.8 | 9.6, 8.4 |
+
 ### The Java client
 
 | Call tree | Before | After | Change |
@@ -116,12 +126,12 @@ Later changes were profiled together with the [new scheduler](saves-first.md), w
 
 | Attempt | Result |
 |---|---|
-| A window of 32 reads and batched feeds, with the old prefetch loops | 25.9 against 26.2. A loop with calls and branches keeps few loads under way: six lines of a change took 160 ns, against 77 in C. |
+| A window of 32 reads and batched feeds, with the old prefetch loops | 25.9, with allocations sampled too, against 26.2. A loop with calls and branches keeps few loads under way: six lines of a change took 160 ns, against 77 in C. |
 | Parallel queues of waiting reads, alone | `javac` casts each element that leaves a queue, which loads it. The misses overlap only in `toArray`. |
 | An array with the epoch of each queued record | One more miss per record. The queue counts the records of its last epoch instead. |
 | Prefetching a feed's subscriptions when its append is dispatched | 0.35 against 0.21 to 0.39 |
 | Prefetching the shards, sessions and index slots of a client's frame | It took 0.86 and saved 0.78. A frame has only about two writes. |
-| The peak of a closed loop of 8,000 operations as the measure, on an otherwise idle VM | Too noisy for a gain of this size. `gemline` gave 60, 66 and 83 thousand appends/s before, and 59, 76 and 55 after. `append-only` gave 403, 318 and 388 before, and 348, 422 and 442 after. **So no gain in peak throughput has been shown.** |
+| The peak of a closed loop of 8,000 operations as the measure, on an otherwise idle VM | Too noisy for a gain of this size. `gemline` gave 60, 66 and 83 thousand appends/s before, and 59, 76 and 55 after. `append-only` gave 403, 318 and 388 before, and 348, 422 and 442 after. |
 | Compact object headers, beside each of those runs | 57, 65 and 84 before, and 69, 77 and 66 after: no conclusion |
 
 ### Costs

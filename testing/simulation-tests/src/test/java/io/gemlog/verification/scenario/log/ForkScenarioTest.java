@@ -99,6 +99,31 @@ final class ForkScenarioTest extends ShardScenario {
   }
 
   @Test
+  void plainAppendToAStagedForkReachesNoSubscriber() {
+    var subscriber = RecordingSubscriber.subscribe(client, FORK, 4);
+    var lastStagedWrites =
+        messages
+            .select(Write.class)
+            .where(
+                write ->
+                    write.operation() instanceof WriteOperation.Fork fork
+                        && fork.firstEntryNumber() == 3);
+    runFor(ofSeconds(1));
+    interruptFork();
+    var staged = (WriteOperation.Fork) lastStagedWrites.getSent().getLast().operation();
+    var isStaged =
+        new WriteCondition(
+            WriteCondition.ANY_ENTRY_NUMBER,
+            WriteCondition.Existence.ANY,
+            ForkProperties.toStagingUpdates(staged.stagedChecksum()));
+
+    awaitResult(client.appendBatchIf(FORK, isStaged, List.of(encode("x")), LogProperties.EMPTY));
+    runFor(ofSeconds(1));
+
+    assertThat(subscriber.entries).isEmpty();
+  }
+
+  @Test
   void subscriberGetsAForkWhoseLastWriteHasNoEntry() {
     interruptFork();
     var subscriber = RecordingSubscriber.subscribe(client, FORK, 1);
