@@ -125,15 +125,18 @@ final class LoadShedder {
   }
 
   /**
-   * Returns how many times the delay of the latest response a write needs before its deadline. That
-   * is 0 unless results have been late for a while, and more while the backlog grows.
+   * Returns the time that a write needs before its deadline, if recent attempts took {@code
+   * latencyNanos}. That is 0 unless results have been late for a while, and more while the backlog
+   * grows.
    */
-  int getDelayFactor(long nowNanos) {
+  long getMarginNanos(long latencyNanos, long nowNanos) {
     if (lateNanos < DECISION_NANOS
         || nowNanos - intervalStartNanos > 2 * MAX_COUNTED_INTERVAL_NANOS) {
       return 0;
     }
-    return backlogGrew || group.hasRejectedRecently(nowNanos) ? 3 : 2;
+    int factor = backlogGrew || group.hasRejectedRecently(nowNanos) ? 3 : 2;
+    // An attempt that began before the late results may have spanned an outage.
+    return factor * Math.min(latencyNanos, lateNanos);
   }
 
   /**

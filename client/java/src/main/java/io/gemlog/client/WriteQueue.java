@@ -162,7 +162,7 @@ final class WriteQueue extends RequestQueue {
     long marginNanos =
         Math.max(
             credit.getMarginNanos(nowNanos),
-            getShedder().getDelayFactor(nowNanos) * getPrimary().inputWindow.getLatencyNanos());
+            getShedder().getMarginNanos(getPrimary().inputWindow.getLatencyNanos(), nowNanos));
     return marginNanos > 0
         && !write.mayHaveEarlierEffect()
         && WriteCredit.isLate(write, nowNanos, marginNanos);

@@ -87,6 +87,15 @@ final class ManyClientsScenarioTest extends ClusterScenario {
   }
 
   @Test
+  void backlogOfAStallOfAllServersIsNotRejected() {
+    cluster.getServers().forEach(server -> server.getMachine().stallCpu(ofSeconds(5)));
+
+    assertThat(awaitOutcomes(offerLoad(NORMAL_RATE, ofSeconds(10))))
+        .filteredOn(outcome -> outcome.failure() != null)
+        .isEmpty();
+  }
+
+  @Test
   void backlogOfAFailoverIsNotRejected() {
     simulation.schedule(ofMillis(500), () -> powerOff(cluster.getServer(1)));
 
