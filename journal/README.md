@@ -76,6 +76,7 @@ One entry for each design decision, with the options, their measurements and the
 - [A server's return](returning-server.md)
 - [Planned changes](planned-changes.md)
 - [Overload](overload.md)
+- [Admission under overload](admission-under-overload.md)
 - [Bulk work that still delays other clients](bulk-work-that-delays-others.md)
 - [Credit and one fair scheduler](flow-control.md)
 - [One memory budget](memory-budget.md)

@@ -14,4 +14,4 @@ The mechanisms were derived from the code and the simulator, and not confirmed o
 
 ## Attempts
 
-For the import, a tester tried a credit of at least 64 KiB and a bypass of the queue for small writes. That passed its script, but has no bound with many clients, and edits that share the importer's client still failed. No fix of the others has been tried. HTTP forks now [copy fewer pages at once](memory-of-http-forks.md), but Java's are not limited.
+The import has since been [fixed](admission-under-overload.md#small-saves-beside-an-import). Before that, a tester tried a credit of at least 64 KiB and a bypass of the queue for small writes. That passed its script, but has no bound with many clients, and edits that share the importer's client still failed. No fix of the others has been tried. HTTP forks now [copy fewer pages at once](memory-of-http-forks.md), but Java's are not limited.

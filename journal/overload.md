@@ -153,6 +153,6 @@ A server also states an overload when it is briefly slow. The client then decide
 | Also require a wait of three quarters of the timeout | Both unit tests passed. But in `ManyClientsScenarioTest`, 1,031 rejections from 7 to 9 s into the overload were of writes that had waited, where it allows fewer than 94. |
 | Remove the credit | Chosen. That no save fails in a failover matters more than early rejections. |
 
-The bound on small input in `FairScheduler` went with it. An overload from a thousand clients is therefore **not fixed**. The second option is the one to continue from.
+The bound on small input in `FairScheduler` went with it. An overload from a thousand clients was therefore not fixed then. [Admission under overload](admission-under-overload.md) continues from here.
 
 **Tests.** `LoadShedderTest`, `FairSchedulerTest`, `WriteTest`.

@@ -55,7 +55,7 @@ The leader finds a server *slow* if all of these hold:
 
 - Most of its peers have accumulated an eighth of `slow-peer-timeout` (3 s). If the other links are never late, two such peers suffice while most have some overdue time.
 - One peer has accumulated all of the timeout. With a spare server that is not needed, for one server in eight, and not within 2 s of another's suspension.
-- Its links were recently overdue for four times as long as those between the other servers, and for a second more if over a fifth of those are late too.
+- Its links were recently overdue for four times as long as those between the other servers, and for a second more if over a fifth of those are late too. If they were overdue at all and no spare server permits an early verdict, that margin is a quarter of the time. Without it, `UniformLossScenarioTest` removed a healthy server in 5 of 18 seeds, each while the other links happened to be punctual. With it, seed 17 still does.
 - Fewer than half of the servers are late. Overload and loss on all links therefore make nobody slow, though a long stall can still be [silence](suspension-on-silence.md).
 
 The verdict ends when most peers have no overdue time left, or the other links are half as late. A slow member stays if the shard already lacks a slow member, or if no healthy server can replace it. Only in a cluster of three is it removed anyway, and writes have two copies until it returns. In a larger cluster, a slow server becomes a witness when no other can, unless its disk stalls.
