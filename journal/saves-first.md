@@ -31,6 +31,7 @@ An iteration reads and flushes 64 client sockets, which takes about 1.3 ms whate
 - **The generator hid the priorities.** In those runs saves and reads had the same latency, to the millisecond. One limit of outstanding operations covered both, so a backlog of reads stopped the generator's saves. Each kind now has its own limit. Earlier figures of overload include that wait.
 - **One backlog for all long tasks.** The task that starts a failover's subscriptions shared a sixteenth of the time with the reads of 64 connections. They took 4 s to start, and a delivery 9 s (*busy*). Each priority has its own now.
 - **Giving held input as much time as the sockets took.** That was meant for a thousand clients, but a failover's backlog also arrives as input. Iterations reached 65 ms, and every response waited for their end. The time now follows the flushes, and a response that has waited for 5 ms during the input leaves at once.
+- **A fixed minimum of 0.8 ms.** Among 402 servers, whose loops wait for a core half of the time, the rest of an iteration exceeds every limit. The hottest log's server then refused 560,000 reads, against 85,000 in 0.3.0, and its deliveries were 34 s late against 6, in one run each. The minimum now rises with the limit, to 3.8 ms.
 - **Batched flushes ran before the reads** of the same iteration, which then flushed the same sockets again: 2.2 µs for each append.
 - **Serving peers from Netty's callback** [halted servers with several partitions](nested-tasks-halt-a-partition.md).
 

@@ -260,7 +260,8 @@ final class LoadShedder {
     boolean late =
         meanLatencyNanos
             > Math.min(
-                roundTripNanos + LATE_LATENCY_NANOS, MAX_LATENCY_TIMEOUT_SHARE * timeoutNanos);
+                (double) (roundTripNanos + LATE_LATENCY_NANOS),
+                MAX_LATENCY_TIMEOUT_SHARE * timeoutNanos);
     long countedNanos = Math.min(elapsedNanos, MAX_COUNTED_INTERVAL_NANOS);
     saturatedIntervals = saturated ? saturatedIntervals + 1 : 0;
     saturationStartCount = saturated ? saturationStartCount : group.requestCount;

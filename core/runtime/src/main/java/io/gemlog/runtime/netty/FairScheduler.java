@@ -38,7 +38,10 @@ final class FairScheduler {
 
   static final long LIMIT_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  /** What deliveries and reads get together, however long the rest of the iteration is. */
+  /**
+   * What deliveries and reads get together, however long the rest of the iteration is. It rises by
+   * half as much as the limit.
+   */
   static final long MIN_BUDGET_NANOS = 4 * QUANTUM_NANOS;
 
   private static final int RESERVE_DIVISOR = 4;
@@ -125,8 +128,9 @@ final class FairScheduler {
     long nowNanos = clock.getAsLong();
     nowNanos = runTasks(writeTasks, nowNanos, Math.max(MAX_WRITE_NANOS, 2 * flushNanos));
     long iterationNanos = Math.min(limitNanos, MAX_FLUSH_FACTOR * flushNanos);
+    long minBudgetNanos = MIN_BUDGET_NANOS + (limitNanos - MIN_LIMIT_NANOS) / 2;
     long endNanos =
-        nowNanos + Math.max(MIN_BUDGET_NANOS, iterationNanos - (nowNanos - sliceEndNanos));
+        nowNanos + Math.max(minBudgetNanos, iterationNanos - (nowNanos - sliceEndNanos));
     int waitingQueues = findWaitingQueues();
     for (int index = 0; index < queues.size(); index++) {
       long budgetNanos = endNanos - nowNanos;

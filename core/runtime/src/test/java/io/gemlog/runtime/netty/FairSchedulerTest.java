@@ -90,6 +90,15 @@ class FairSchedulerTest {
   }
 
   @Test
+  void lastingBacklogGetsMoreOfIterationsThatAreLongAnyway() {
+    addTasks(READ, 10_000);
+    IntStream.range(0, 100).forEach(index -> runSliceAfter(MAX_LIMIT_NANOS));
+
+    assertThat(runSliceAfter(MAX_LIMIT_NANOS).size() * QUANTUM_NANOS)
+        .isEqualTo(MIN_BUDGET_NANOS + (MAX_LIMIT_NANOS - MIN_LIMIT_NANOS) / 2);
+  }
+
+  @Test
   void iterationsStayShortWithoutFlushesToAmortize() {
     flushNanos = 0;
     addTasks(DELIVERY, 1000);
