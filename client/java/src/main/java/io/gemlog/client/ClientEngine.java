@@ -13,6 +13,7 @@ import io.gemlog.protocol.message.SessionMessage.RulesIndex;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -30,6 +31,12 @@ final class ClientEngine implements ServerConnection.Listener {
 
   /** A request that survives this many ticks suggests that the followed servers are stale. */
   private static final int STALL_TICKS = 5;
+
+  /**
+   * Each fetch repeats all changes that the client lacks. After the loss of a zone, every server
+   * would send it the whole view. See journal/zone-loss.md.
+   */
+  private static final int MAX_VIEW_FETCHES = 3;
 
   final EventLoop loop;
   final ClientOptions options;
@@ -50,6 +57,10 @@ final class ClientEngine implements ServerConnection.Listener {
   private final ViewFollower follower;
   private final Coalescer coalescer;
   private final Alarm tickAlarm;
+
+  /** Those with an unanswered fetch, which counts for at most {@link #STALL_TICKS}. */
+  private final List<ServerConnection> fetchingConnections = new ArrayList<>();
+
   private @Nullable ServerConnection latestReadyConnection;
   private long tickCount;
   private boolean stalled;
@@ -104,8 +115,11 @@ final class ClientEngine implements ServerConnection.Listener {
     tickAlarm.setNoLaterThan(loop.getNanoTime() + ServerConnection.TICK_NANOS);
     pool.handleTick();
     follower.handleTick();
-    if (++tickCount % STALL_TICKS == 0 && inbox.hasTimedRequests()) {
-      rotateIfStalled();
+    if (++tickCount % STALL_TICKS == 0) {
+      fetchingConnections.clear();
+      if (inbox.hasTimedRequests()) {
+        rotateIfStalled();
+      }
     }
   }
 
@@ -164,13 +178,19 @@ final class ClientEngine implements ServerConnection.Listener {
     } else if (message instanceof RulesIndex rules && rulesIndexListener != null) {
       rulesIndexListener.accept(rules.viewIndex());
     } else if (message instanceof ViewUpdate update) {
+      fetchingConnections.remove(connection);
       applyDelta(update.delta());
-      fetchViewIfBehind(connection, update.delta().index());
+      if (update.delta().index() > view.getIndex()) {
+        connection.fetchView(view.getIndex());
+      }
     }
   }
 
   private void fetchViewIfBehind(ServerConnection connection, long serverViewIndex) {
-    if (serverViewIndex > view.getIndex()) {
+    if (serverViewIndex > view.getIndex()
+        && fetchingConnections.size() < MAX_VIEW_FETCHES
+        && !fetchingConnections.contains(connection)) {
+      fetchingConnections.add(connection);
       connection.fetchView(view.getIndex());
     }
   }
@@ -191,6 +211,7 @@ final class ClientEngine implements ServerConnection.Listener {
     if (connection.hasFailed()) {
       LOGGER.debug("The connection to {}", connection.describeWaitReason());
     }
+    fetchingConnections.remove(connection);
     router.handleLoss(connection);
     Reason rejection = view.getShardCount() == 0 ? follower.findBootstrapRejection() : null;
     if (rejection != null) {

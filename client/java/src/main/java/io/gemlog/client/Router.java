@@ -12,8 +12,10 @@ import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.ShardMap;
 import io.gemlog.protocol.message.ClientMessage.AwaitTakeover;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps every incomplete request in the queue of its shard, as the view changes. */
@@ -143,6 +145,7 @@ final class Router {
           new ShardRoute(
               pool,
               table,
+              shard,
               getPrimary(configuration),
               configuration.epoch(),
               getShardMap().getRangeVersion(shard));
@@ -242,7 +245,7 @@ final class Router {
   }
 
   void handleLoss(ServerConnection connection) {
-    routes.forEach(route -> route.leaveBackupIf(connection::equals));
+    forEachRoute(connection, (route, shard) -> route.leaveBackupIf(connection::equals));
     forEachQueue(
         connection,
         queue -> {
@@ -255,17 +258,31 @@ final class Router {
           queue.sendWaitingRequests();
         });
     if (connection.hasFailed() && getShardCount() > MAX_UNANNOUNCED_SHARDS) {
-      for (int shard = 0; shard < getShardCount(); shard++) {
-        ShardRoute route = routeTable.routesByShard[shard];
-        if (route != null && connection.equals(route.getPrimary())) {
-          announceWaitingRequests(shard, route);
-        }
-      }
+      forEachRoute(
+          connection,
+          (route, shard) -> {
+            if (connection.equals(route.getPrimary())) {
+              announceWaitingRequests(shard, route);
+            }
+          });
     }
   }
 
   private void forEachQueue(ServerConnection connection, Consumer<RequestQueue> action) {
-    routes.forEach(route -> route.forEachQueue(connection, action));
+    forEachRoute(connection, (route, shard) -> route.forEachQueue(connection, action));
+  }
+
+  /** Visits the routes that may use {@code connection}, of which a large cluster has few. */
+  private void forEachRoute(ServerConnection connection, ObjIntConsumer<ShardRoute> action) {
+    BitSet shards = connection.routedShards;
+    for (int shard = shards.nextSetBit(0);
+        shard >= 0 && shard < getShardCount();
+        shard = shards.nextSetBit(shard + 1)) {
+      ShardRoute route = routeTable.routesByShard[shard];
+      if (route != null) {
+        action.accept(route, shard);
+      }
+    }
   }
 
   /** Visits the incomplete writes to {@code name} that have been routed. */

@@ -17,6 +17,7 @@ import io.gemlog.protocol.message.SessionMessage.Relay;
 import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.PrefetchingHandler;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,9 @@ final class ServerConnection implements PrefetchingHandler {
     /** The connection is closed, and no current attempt will be answered. */
     void onLoss(ServerConnection connection);
   }
+
+  /** Includes each shard whose {@link ShardRoute} sends here, and any whose route once did. */
+  final BitSet routedShards = new BitSet();
 
   final InputWindow inputWindow = new InputWindow();
   final WriteScheduler writeScheduler;

@@ -20,6 +20,7 @@ final class ShardRoute {
   private final QueryQueue backupSubscriptions;
 
   private final ConnectionPool pool;
+  private final int shard;
   private final List<RequestQueue> queues;
   private long epoch;
   private long announcedEpoch;
@@ -27,12 +28,15 @@ final class ShardRoute {
   ShardRoute(
       ConnectionPool pool,
       RequestTable table,
+      int shard,
       ServerConnection primary,
       long epoch,
       int rangeVersion) {
     EventLoop loop = pool.loop;
     this.history = new ObservedHistory(rangeVersion, epoch);
     this.pool = pool;
+    this.shard = shard;
+    primary.routedShards.set(shard);
     this.writes = new WriteQueue(loop, table, primary);
     this.reads = new QueryQueue(loop, table, primary, this::moveSubscription);
     this.subscriptions = new QueryQueue(loop, table, primary, this::moveSubscription);
@@ -107,6 +111,7 @@ final class ShardRoute {
     }
     ServerConnection connection = pool.getConnection(pool.view, backup);
     if (!connection.equals(backupSubscriptions.getPrimary())) {
+      connection.routedShards.set(shard);
       backupSubscriptions.changePrimary(connection);
     }
     subscription.withdraw();
@@ -157,6 +162,7 @@ final class ShardRoute {
       return;
     }
     epoch = newEpoch;
+    primary.routedShards.set(shard);
     primary.resetBackoff();
     for (RequestQueue queue : queues) {
       queue.changePrimary(primary);

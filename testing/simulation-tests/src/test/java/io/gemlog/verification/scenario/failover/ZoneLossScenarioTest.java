@@ -9,7 +9,9 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.message.ControlMessage.Leadership;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
+import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.protocol.message.SessionMessage.Relay;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedMachine;
@@ -137,6 +139,27 @@ final class ZoneLossScenarioTest extends ClusterScenario {
       paths.removeIf(machines::containsAll);
     }
     assertThat(paths).isEmpty();
+  }
+
+  @Test
+  void clientThatIsBehindFetchesTheViewFromFewServers() {
+    messages.select(ViewUpdate.class).toMachine(caller.machine()).drop();
+    pauseNodes(lostZone);
+    runFor(ofSeconds(3));
+    Set<SimulatedMachine> sources = new HashSet<>();
+    network.addObserver(
+        (source, target, message) -> {
+          if (message instanceof FetchView && source.equals(caller.machine())) {
+            sources.add(target);
+          }
+        });
+    // While its writes wait, the client pings every server, and each pong shows a newer view.
+    cluster.getServers().forEach(server -> server.getDisk().stall(ofSeconds(1)));
+
+    var _ = appendToAllServers();
+    runFor(ofMillis(900));
+
+    assertThat(sources).hasSizeBetween(1, 12);
   }
 
   private static void pauseNodes(List<ClusterNode> nodes) {
