@@ -187,7 +187,7 @@ class LoadShedderTest {
     runQueue(20_000, 2, 1);
     for (int burst = 0; burst < 20; burst++) {
       rejections.clear();
-      runQueue(1, 100, 0);
+      runQueue(1, 1000, 0);
       runQueue(800, 0, 100);
     }
     assertThat(rejections).isEmpty();
