@@ -46,11 +46,13 @@ That is about 4,300 CPU seconds for the seeds, or 135 s of 32 cores, so the sche
 - A core takes one seed at a time. A parallel stream gave it 16, so the last ranges ended on an idle machine.
 - Maven compiled all modules again in each copy of the tree, since their paths had changed. Without that, the step begins after 8 s instead of 34.
 
+The first whole run then still took 919 s, beside other builds and tests on the same machine. The scenarios ended after 406 s, the other steps after up to 764 s, and the seeds after 869 s. So the schedule was not the whole cause: the seeds get little CPU time until the other steps end. Each step now prints its CPU time, and the seeds' JVM starts with its whole heap.
+
 A pause target of 5 s with eight collector threads changed nothing for 32 parallel seeds (41 and 43 CPU seconds of collections), nor did the parallel collector for three (58.6 and 58.4 s in all).
 
 ## An audit between a split and its storage
 
-`ReplicaAudit` directly follows `admin accept-loss`, which permits the shard's split. If the controllers decided one just then, the audit would open a child that the members had not stored, and report a loss. No seed is known to have done so. Waiting for convergence would not exclude it, and would let a member catch up unnoticed. The audit now reads the parent in that case; `UnstoredSplitScenarioTest` shows the state.
+`ReplicaAudit` directly follows `admin accept-loss`, which permits the shard's split. If the controllers decided one just then, the audit would open a child that the members had not stored, and report a loss. No seed is known to have done so. Waiting for convergence would not exclude it, and would let a member catch up unnoticed. The audit now reads the parent for a split of the last 2 s; `UnstoredSplitScenarioTest` shows the state.
 
 ## What failed
 

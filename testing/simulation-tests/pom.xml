@@ -19,6 +19,8 @@
     <tests.forkCount>0.75C</tests.forkCount>
     <!-- Starts ClusterSimulationTest, the longest class, first. -->
     <surefire.runOrder>alphabetical</surefire.runOrder>
+    <!-- CI raises it for the JVM of the seeds, whose collections each stop all cores. -->
+    <simulation.minHeap>256m</simulation.minHeap>
     <simulation.skipTests>${skipTests}</simulation.skipTests>
   </properties>
 
@@ -53,7 +55,7 @@
           <!-- The parallel seeds of ClusterSimulationTest need 3 GiB on 32 cores. With this ratio,
                the other JVMs collect more often instead of growing that far. Huge pages and
                compact headers save a sixth of the CPU time. Only Linux knows the former. -->
-          <argLine>${tests.jvmOptions} -Xmx8g -XX:GCTimeRatio=6 -XX:+UseCompactObjectHeaders -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages</argLine>
+          <argLine>${tests.jvmOptions} -Xms${simulation.minHeap} -Xmx8g -XX:GCTimeRatio=6 -XX:+UseCompactObjectHeaders -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages</argLine>
           <skipTests>${simulation.skipTests}</skipTests>
         </configuration>
       </plugin>

@@ -27,6 +27,7 @@ import io.gemlog.verification.trace.Trace;
 import io.gemlog.verification.workload.CheckedClient;
 import io.gemlog.verification.workload.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ public final class ClusterSimulation {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterSimulation.class);
   private static final Duration FINAL_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Without a fault, every member stores a split within this time of its decision. */
+  private static final Duration SPLIT_STORAGE_TIMEOUT = Duration.ofSeconds(2);
+
   private final Simulation simulation;
   private final Choices choices;
   private final Topology topology;
@@ -57,6 +61,9 @@ public final class ClusterSimulation {
   private final Workload workload;
   private final Splits splits;
   private final Map<Integer, Position> sealsByShard = new HashMap<>();
+
+  /** By shard, when the view first had it. */
+  private final List<Long> creationNanos = new ArrayList<>();
 
   private ClusterSimulation(Simulation simulation) {
     this.simulation = simulation;
@@ -116,6 +123,7 @@ public final class ClusterSimulation {
 
   private void run() {
     LOGGER.trace("{}", topology);
+    cluster.getMonitor().addListener(this::recordNewShards);
     // With fewer servers at bootstrap, the others count as growth, for which the controllers split.
     cluster.start(choices.drawBoolean(0.3) ? 3 : topology.serverCount());
     cluster.getMonitor().addListener(this::checkRecoveries);
@@ -148,7 +156,15 @@ public final class ClusterSimulation {
     simulation.runFor(Topology.SCRUB_TIME);
     operator.waitForConvergence();
     checkSalvagedLogs(operator);
-    new ReplicaAudit(cluster, workload.getLogs()).checkReplicas();
+    long limitNanos = simulation.getNowNanos() - SPLIT_STORAGE_TIMEOUT.toNanos();
+    long requiredShardCount = creationNanos.stream().filter(nanos -> nanos <= limitNanos).count();
+    new ReplicaAudit(cluster, workload.getLogs(), (int) requiredShardCount).checkReplicas();
+  }
+
+  private void recordNewShards() {
+    while (creationNanos.size() < cluster.getMonitor().getView().getShardCount()) {
+      creationNanos.add(simulation.getNowNanos());
+    }
   }
 
   /** Empties the disks of most or all controllers while replicas move, and forces a recovery. */

@@ -84,16 +84,21 @@ final class ConfirmationAudit {
   private boolean hasLostFloor(ShardConfiguration shard) {
     return shard.getCopyCount() == 1
         && requireNonNull(shard.fence()).floorOutdated()
+        && haveControllersRebooted()
         && budget.isLost(shard.getPrimary());
   }
 
   private boolean mayHaveLostViews(ShardConfiguration shard) {
+    return haveControllersRebooted()
+        && shard.getServerIds().stream().anyMatch(id -> budget.isLost(new Member(id, 1)));
+  }
+
+  private boolean haveControllersRebooted() {
     List<ClusterNode> controllers = cluster.getControllers();
     long rebootedCount =
         controllers.stream().filter(node -> node.getMachine().getLastPowerLossNanos() >= 0).count()
             + (budget.hasControllerLostData() ? 1 : 0);
-    return rebootedCount >= Math.min(2, controllers.size())
-        && shard.getServerIds().stream().anyMatch(id -> budget.isLost(new Member(id, 1)));
+    return rebootedCount >= Math.min(2, controllers.size());
   }
 
   /** Returns whether this fence has asked for a confirmation, which a salvage may replace. */

@@ -69,12 +69,15 @@ public record DiskImage(ClusterNode server, Simulation simulation, Storage stora
     return replica;
   }
 
-  /** Returns the same, or the replica of an ancestor if the disk lacks a split of {@code map}. */
-  public ShardStorage openReplica(int shard, ShardMap map) {
+  /**
+   * Returns the same, or the replica of an ancestor if the disk lacks a split of {@code map}. It
+   * must have the splits up to {@code requiredShardCount}.
+   */
+  public ShardStorage openReplica(int shard, ShardMap map, int requiredShardCount) {
     int parent = map.getAncestor(shard, /* earlierShardCount= */ shard);
-    return parent == shard || storage.getShards().contains(shard)
+    return shard < requiredShardCount || parent == shard || storage.getShards().contains(shard)
         ? openReplica(shard)
-        : openReplica(parent, map);
+        : openReplica(parent, map, requiredShardCount);
   }
 
   /** Returns every entry that {@code replica} holds of the log {@code name}. */

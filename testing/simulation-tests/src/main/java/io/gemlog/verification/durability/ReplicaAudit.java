@@ -18,8 +18,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Reads each member's disk without a server: every one of them must hold every entry by itself. */
-public record ReplicaAudit(SimulatedCluster cluster, List<LogHistory> logs) {
+/**
+ * Reads each member's disk without a server: every one of them must hold every entry by itself.
+ *
+ * @param requiredShardCount excludes the splits that were decided too recently to be on every disk
+ */
+public record ReplicaAudit(
+    SimulatedCluster cluster, List<LogHistory> logs, int requiredShardCount) {
   /** What a replica holds of one log. */
   private record Contents(LogState state, List<ByteBuffer> payloads) {}
 
@@ -40,9 +45,9 @@ public record ReplicaAudit(SimulatedCluster cluster, List<LogHistory> logs) {
     if (shard.findMember(id) == null) {
       return;
     }
-    // The controllers may decide a split at any time, and the members store it later.
     ShardStorage replica =
-        image.openReplica(shard.shard(), cluster.getMonitor().getView().getShardMap());
+        image.openReplica(
+            shard.shard(), cluster.getMonitor().getView().getShardMap(), requiredShardCount);
     LogName name = LogName.of(log.getName());
     LogState state = replica.getLogState(name);
     List<Entry> entries = image.readEntries(replica, name);

@@ -26,8 +26,11 @@ final class UnstoredSplitScenarioTest extends ShardScenario {
     assertThat(image.storage().getShards()).containsExactly(0);
     assertThat(logs).anyMatch(log -> map.getShard(LogName.of(log)) == 1);
     for (String log : logs) {
-      ShardStorage replica = image.openReplica(map.getShard(LogName.of(log)), map);
+      ShardStorage replica =
+          image.openReplica(map.getShard(LogName.of(log)), map, /* requiredShardCount= */ 1);
       assertThat(decode(image.readEntries(replica, LogName.of(log)))).containsExactly(log);
     }
+    ShardStorage child = image.openReplica(1, map, /* requiredShardCount= */ 2);
+    assertThat(logs).allMatch(log -> image.readEntries(child, LogName.of(log)).isEmpty());
   }
 }
