@@ -58,7 +58,7 @@ A third or more of the pauses still had a delivery of 770 to 970 ms. The guesses
 | A ping each 50 ms without a second socket | Not built: 20 wake-ups a second for each idle tab |
 | A second socket for every visible page that follows a log, replaced when it is lost | Chosen. A hidden page keeps the old rule. |
 
-No later run had a delivery above 300 ms. The price is a second descriptor and a ping each 28.5 s for an idle tab, and about 250 tabs that move in a failover, where 123 did. A server with over 7/8 of its connections in use closes a socket that only watches, and the client backs off, so second sockets do not displace first ones. `client-hedging.test.ts` and `socket.test.ts` have the tests.
+No later pause had a delivery above 330 ms, but the median run [became slower](single-core-servers.md#final-figures). The price is a second descriptor and a ping each 28.5 s for an idle tab, and about 250 tabs that move in a failover, where 123 did. A server with over 7/8 of its connections in use closes a socket that only watches, and the client backs off, so second sockets do not displace first ones. `client-hedging.test.ts` and `socket.test.ts` have the tests.
 
 Two ways to shorten the move were rejected:
 

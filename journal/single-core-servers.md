@@ -75,6 +75,17 @@ The latencies are mostly noise. In the calmest seconds, the p99 rose from 13 to 
 | Compilers under `SCHED_IDLE`; the loops under `SCHED_BATCH` too | The compilers' share fell from 0.40 to 0.24 cores, which prolongs the warm-up |
 | The gateway on the server's loop | Not built: a fan-out would delay heartbeats |
 
+## Final figures
+
+[Performance](../docs/performance.md#browser-tabs) has the runs with real providers on an idle machine. Against `92e86470`, the servers' CPU time under 3,000 tabs fell from 3.5 to 2.9 cores, but the delivery p99 did not improve: 75 ms against 66 in the median, and 31 for Hocuspocus. The 12 to 25 ms of the calm seconds above, with the lighter generator, thus do not carry over to a whole minute with real tabs.
+
+**A pause under 1,000 tabs became slower in the median,** 224 ms against 119 for the longest save. The causes were not separated. The candidates, each of which needs a run by itself:
+
+1. Every tab of the paused server now moves, about 250 where 70 to 125 did. Serving their reads after the failover's saves would remove that from the saves.
+2. The default compile thresholds leave a failover in the interpreter. They gained no latency in their one run, and should be the first thing to undo.
+3. C1 now competes at normal priority, and took 22% of the core.
+4. The decision came late: the first notice arrived 53 to 118 ms after the pause, on the busy machine.
+
 ## What remains
 
 - A write to a tab takes 14 µs, nearly all in the kernel: 0.5 cores here. Only fewer writes would lower that.

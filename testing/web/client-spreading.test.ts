@@ -118,8 +118,16 @@ test("clients return with their subscriptions once their server is ready, and st
   );
 
   Object.assign(home, { running: true, ready: false });
+  home.targets.length = 0;
+  home.watches.clear();
   await vi.advanceTimersByTimeAsync(61_000);
   expect(listUrls()).not.toContain(URLS[0]);
+  expect(new Set(home.targets)).toEqual(new Set(["/ready"]));
+  expect(
+    home.sockets.filter(
+      (socket) => socket.onmessage && !home.watches.has(socket),
+    ),
+  ).toEqual([]);
   expect(countSockets()).toBe(2 * CLIENT_COUNT);
   home.ready = true;
   home.targets.length = 0;
