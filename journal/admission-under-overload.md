@@ -13,7 +13,7 @@ A pause at the peak of `gemline` failed thousands of saves as "the shard is over
 | The wait was predicted from the rate of the worst second. A slowdown of 2 s rejected 11,004 of 160,000 requests. | Results must really have taken half of the timeout | `LoadShedderTest.briefCollapseOfTheRateIsNotOverload` |
 | A backlog that grew for 7.5 s was an overload, and a pause with its return lasts longer | A change of any primary restarts that time | `backlogThatGrowsThroughAFailoverAndAReturnIsNotRejected` |
 
-**The first seconds of an overload cannot be told from a noisy moment.** The earlier `ManyClientsScenarioTest` needed a decision within about 3.5 s, and so contradicted the rule that such a moment fails no save. Its replacement allows the onset 18 s. It adds a tenfold overload, removals, the latency after the overload, and two disturbances that must fail nothing.
+**The first seconds of an overload cannot be told from a noisy moment.** The earlier `ManyClientsScenarioTest` needed a decision within about 3.5 s, and so contradicted the rule that such a moment fails no save. It remains with its original bounds, and is expected to fail. A second test allows the onset 18 s, and requires over 3,200 appends/s and 90% of the measured peak. The class adds a tenfold overload, removals, the latency after the overload, and two disturbances that must fail nothing. All its tests run with bounded client input.
 
 ## Small saves beside an import
 
@@ -74,6 +74,7 @@ In the simulator, with 150 clients, twice and ten times the capacity leave no ou
 
 - 304 of 9.5 million outcomes were unknown, all from the first 6 s. A write can wait behind a turn that is far longer than the previous ones.
 - Rejections are immediate only from 4 to 8 s on, and the backlog of the onset takes about 15 s to end.
+- In `LoadShedderTest.queueShrinksAfterItHasOvershot`, 5 s of eightfold overload let 26,000 accepted requests exceed their timeout of 10 s. The model queue had discarded them silently. It now counts them and asserts zero, so that test is expected to fail. `queueShrinksAfterItsExcessHasTimedOut` still checks the final queue length.
 - Under the limit, the servers completed about 125,000/s, against 155,000/s with the deep backlog, whose batches are larger.
 - Ten times the peak was tested only in the simulator. Clients of earlier releases have no window. A server with TLS still accepts one connection per iteration.
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadShedderTest {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -21,6 +22,7 @@ class LoadShedderTest {
   private long nowNanos;
   private long lastId;
   private int longestQueue;
+  private int timeoutCount;
 
   /** The longest queue that a write joined after the first rejection. */
   private int longestLimitedQueue;
@@ -34,9 +36,19 @@ class LoadShedderTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "an eightfold overload is shed too late, and accepted requests exceed their timeout",
+      withExceptions = AssertionError.class)
   void queueShrinksAfterItHasOvershot() {
     runQueue(5000, 8, 1);
     runQueue(20_000, 2, 1);
+    assertThat(arrivalTimes.size()).isLessThanOrEqualTo(250);
+  }
+
+  @Test
+  void queueShrinksAfterItsExcessHasTimedOut() {
+    runQueueAllowingTimeouts(5000, 8, 1);
+    runQueueAllowingTimeouts(20_000, 2, 1);
     assertThat(arrivalTimes.size()).isLessThanOrEqualTo(250);
   }
 
@@ -202,6 +214,11 @@ class LoadShedderTest {
   }
 
   private void runQueue(int millis, int arrivalsPerMilli, int completionsPerMilli) {
+    runQueueAllowingTimeouts(millis, arrivalsPerMilli, completionsPerMilli);
+    assertThat(timeoutCount).as("timeoutCount").isZero();
+  }
+
+  private void runQueueAllowingTimeouts(int millis, int arrivalsPerMilli, int completionsPerMilli) {
     for (int step = 0; step < millis; step++) {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
       for (int index = 0; index < arrivalsPerMilli; index++) {
@@ -220,6 +237,7 @@ class LoadShedderTest {
       }
       while (!arrivalTimes.isEmpty() && nowNanos - arrivalTimes.element() > TIMEOUT_NANOS) {
         arrivalTimes.remove();
+        timeoutCount++;
         shedder.recordQueueLength(arrivalTimes.size() + 1, arrivalTimes.size());
       }
       longestQueue = Math.max(longestQueue, arrivalTimes.size());

@@ -204,12 +204,13 @@ final class BulkWorkScenarioTest {
         runFor(ofMillis(1401));
       }
 
-      forks.stream()
-          .filter(CompletableFuture::isCompletedExceptionally)
-          .forEach(
-              fork ->
-                  assertThat(fork.exceptionNow())
-                      .hasMessageMatching(".*(timed out|within its timeout).*"));
+      assertThat(forks)
+          .filteredOn(CompletableFuture::isCompletedExceptionally)
+          .extracting(CompletableFuture::exceptionNow)
+          .extracting(Throwable::getMessage)
+          .filteredOn(message -> !message.contains("flushes are behind"))
+          .isSubsetOf(
+              "the shard is overloaded, and the write would not complete within its timeout");
       assertAtMost("failedForkCount", countFailures(forks), 0);
     }
 

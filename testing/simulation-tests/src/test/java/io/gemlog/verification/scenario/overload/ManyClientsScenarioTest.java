@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many light clients together exceed the CPU time of the servers. */
 final class ManyClientsScenarioTest extends ClusterScenario {
@@ -71,10 +72,37 @@ final class ManyClientsScenarioTest extends ClusterScenario {
     assertThat(awaitOutcomes(onset).stream().filter(Outcome::isUnknown).count()).isZero();
     assertThat(awaitOutcomes(overload))
         .allMatch(outcome -> outcome.failure() == null || outcome.latency().isZero());
-    assertThat(rate).isGreaterThan(0.9 * peakRate);
+    assertThat(rate).isGreaterThan(0.9 * peakRate).isGreaterThan(0.8 * CAPACITY);
     assertThat(awaitOutcomes(recovered))
         .allMatch(outcome -> outcome.failure() == null && outcome.latency().toMillis() < 100);
     assertThat(removals.wasSent()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the excess waits for its whole timeout, and its outcomes are unknown",
+      withExceptions = AssertionError.class)
+  void overloadIsRejectedAtOnceAndEndsWithTheLoad() {
+    var onset = offerLoad(2 * CAPACITY, ofSeconds(7));
+    var overload = offerLoad(2 * CAPACITY, ofSeconds(2));
+    offerLoad(NORMAL_RATE / 2, ofSeconds(1));
+    var recovered = offerLoad(NORMAL_RATE / 2, ofSeconds(1));
+
+    List<Outcome> failures =
+        Stream.of(onset, overload)
+            .flatMap(appends -> awaitOutcomes(appends).stream())
+            .filter(outcome -> outcome.failure() != null)
+            .toList();
+    assertThat(failures)
+        .allMatch(outcome -> outcome.failure() instanceof RejectedException)
+        .allMatch(outcome -> outcome.latency().toSeconds() < 5)
+        .filteredOn(outcome -> !outcome.latency().isZero())
+        .as("rejections of writes that had waited in the client")
+        .hasSizeLessThan(failures.size() / 100);
+    assertThat(awaitOutcomes(overload))
+        .filteredOn(outcome -> outcome.failure() == null)
+        .hasSizeGreaterThan(2 * CAPACITY * 8 / 10);
+    assertThat(awaitOutcomes(recovered)).allMatch(outcome -> outcome.failure() == null);
   }
 
   @Test
@@ -131,9 +159,13 @@ final class ManyClientsScenarioTest extends ClusterScenario {
     return clients
         .get(simulation.getRandom().nextInt(CLIENT_COUNT))
         .append("log/" + simulation.getRandom().nextInt(1_000), new byte[8])
-        .thenRun(() -> successCount++)
         .handle(
-            (_, failure) -> new Outcome(ofNanos(simulation.getNowNanos() - startNanos), failure));
+            (_, failure) -> {
+              if (failure == null) {
+                successCount++;
+              }
+              return new Outcome(ofNanos(simulation.getNowNanos() - startNanos), failure);
+            });
   }
 
   private List<Outcome> awaitOutcomes(List<CompletableFuture<Outcome>> appends) {

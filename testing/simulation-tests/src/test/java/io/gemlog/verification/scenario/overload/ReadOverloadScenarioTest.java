@@ -1,10 +1,12 @@
 package io.gemlog.verification.scenario.overload;
 
+import static io.gemlog.protocol.Failures.unwrapFailure;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Entry;
 import io.gemlog.simulation.Delay;
 import io.gemlog.simulation.SimulatedProcess;
@@ -17,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -91,14 +92,15 @@ final class ReadOverloadScenarioTest extends ShardScenario {
   @Test
   @ExpectedToFail(
       value = "reads queue for the primary's read threads until the client's overload limit",
-      withExceptions = {AssertionError.class, CompletionException.class})
+      withExceptions = AssertionError.class)
   void readsDoNotQueueWhileTheReadThreadsLackCpuTime() {
     assertThat(measureReadBacklog(/* stall= */ ofMillis(150))).isLessThan(ofSeconds(2));
   }
 
   /**
    * Stops the primary's read threads for {@code stall} of every 160 ms, and returns how long the
-   * reads that are pending after 8 s still take.
+   * reads that are pending after 8 s still take. Any failure other than an overload rejection is
+   * rethrown.
    */
   private Duration measureReadBacklog(Duration stall) {
     for (int period = 0; period < 200; period++) {
@@ -110,8 +112,18 @@ final class ReadOverloadScenarioTest extends ShardScenario {
     runFor(ofSeconds(8));
 
     long startNanos = simulation.getNowNanos();
-    awaitResult(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)));
+    for (CompletableFuture<?> read : List.copyOf(reads)) {
+      if (!awaitResult(
+          read.handle((_, failure) -> failure != null && isOverloadRejection(failure)))) {
+        awaitResult(read);
+      }
+    }
     return Duration.ofNanos(simulation.getNowNanos() - startNanos);
+  }
+
+  private static boolean isOverloadRejection(Throwable failure) {
+    return unwrapFailure(failure) instanceof RejectedException rejection
+        && String.valueOf(rejection.getMessage()).contains("the shard is overloaded");
   }
 
   private void readRepeatedly() {
