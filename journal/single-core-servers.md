@@ -82,7 +82,7 @@ The latencies are mostly noise. In the calmest seconds, the p99 rose from 13 to 
 **A pause under 1,000 tabs became slower in the median,** 224 ms against 119 for the longest save. The causes were not separated. The candidates, each of which needs a run by itself:
 
 1. Every tab of the paused server now moves, about 250 where 70 to 125 did. Serving their reads after the failover's saves would remove that from the saves.
-2. The default compile thresholds leave a failover in the interpreter. They gained no latency in their one run, and should be the first thing to undo.
+2. The default compile thresholds leave a failover in the interpreter. They gained no latency in their one run. On an overloaded machine, the longest save was 210, 313 and 340 ms with them, and 750 and 594 with the low ones, in runs that a wrong suspension disturbed just before the pause. A third ran out of time. That decides nothing, so they stay.
 3. C1 now competes at normal priority, and took 22% of the core.
 4. The decision came late: the first notice arrived 53 to 118 ms after the pause, on the busy machine.
 
