@@ -22,7 +22,7 @@ An iteration reads and flushes 64 client sockets, which takes about 1.3 ms whate
 
 - Tasks have a priority: writes and held input, then deliveries, then reads. The last two get what writes leave of the iteration, and at least 0.8 ms. Each queue leaves a quarter of the time to the later ones, so none starves.
 - An iteration is limited to 4 ms. The limit rises to 10 ms while tasks are left over, and is at most twelve times the flushes that it amortizes. A client's loop has none, so a failover's subscriptions delay its results by under a millisecond at a time.
-- Every 0.6 ms between tasks and flushes, the loop reads its peers and heartbeats without the selector, runs the due timers, and flushes the peers. An empty read takes about a microsecond. The interval grows with the number of peers.
+- Every 0.6 ms between tasks and flushes, the loop reads its peers and heartbeats without the selector, runs the due timers, and flushes the peers. An empty read takes about a microsecond. The interval grows with the number of peers, and with the limit, to 2.1 ms.
 - The threshold of silence still follows the lateness of its timer. That is now 0.6 ms at the peak, so it rises only where a loop waits for a core.
 
 ## What failed

@@ -109,6 +109,11 @@ final class FairScheduler {
     }
   }
 
+  /** Returns by how much leftover tasks have raised the limit of an iteration. */
+  long getBacklogNanos() {
+    return limitNanos - MIN_LIMIT_NANOS;
+  }
+
   boolean shouldYield() {
     return clock.getAsLong() - quantumEndNanos >= 0;
   }
@@ -128,7 +133,7 @@ final class FairScheduler {
     long nowNanos = clock.getAsLong();
     nowNanos = runTasks(writeTasks, nowNanos, Math.max(MAX_WRITE_NANOS, 2 * flushNanos));
     long iterationNanos = Math.min(limitNanos, MAX_FLUSH_FACTOR * flushNanos);
-    long minBudgetNanos = MIN_BUDGET_NANOS + (limitNanos - MIN_LIMIT_NANOS) / 2;
+    long minBudgetNanos = MIN_BUDGET_NANOS + getBacklogNanos() / 2;
     long endNanos =
         nowNanos + Math.max(minBudgetNanos, iterationNanos - (nowNanos - sliceEndNanos));
     int waitingQueues = findWaitingQueues();

@@ -274,7 +274,9 @@ final class LoopThread implements FairExecutor {
 
   /** Does nothing within a task, a timer or a handler, none of which may be entered twice. */
   void serveNodesBetweenSockets() {
-    if (selecting && callbackDepth == 0 && nodeConnections.isReadDue()) {
+    if (selecting
+        && callbackDepth == 0
+        && nodeConnections.isReadDue(fairScheduler.getBacklogNanos())) {
       runGuarded(
           () -> {
             nodeConnections.readConnections(transport);
@@ -286,7 +288,7 @@ final class LoopThread implements FairExecutor {
 
   /** Only outside Netty's callbacks. The timers follow the input, which may end their timeouts. */
   private void serveNodesAndTimersIfDue() {
-    if (nodeConnections.isReadDue()) {
+    if (nodeConnections.isReadDue(fairScheduler.getBacklogNanos())) {
       nodeConnections.readConnections(transport);
       nettyLoop.runNonBlockingTasks(FairScheduler.QUANTUM_NANOS);
       serveNodes();

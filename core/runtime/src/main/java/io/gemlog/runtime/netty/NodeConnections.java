@@ -35,10 +35,15 @@ final class NodeConnections {
     lastReadNanos = System.nanoTime();
   }
 
-  boolean isReadDue() {
+  /**
+   * A loop that lacks capacity has a {@code backlogNanos} above 0, and serves the nodes less often.
+   */
+  boolean isReadDue(long backlogNanos) {
     return !connections.isEmpty()
         && System.nanoTime() - lastReadNanos
-            >= Math.max(MIN_INTERVAL_NANOS, INTERVAL_NANOS_PER_CONNECTION * connections.size());
+            >= Math.max(
+                MIN_INTERVAL_NANOS + backlogNanos / 4,
+                INTERVAL_NANOS_PER_CONNECTION * connections.size());
   }
 
   void readConnections(Transport transport) {

@@ -96,6 +96,7 @@ class FairSchedulerTest {
 
     assertThat(runSliceAfter(MAX_LIMIT_NANOS).size() * QUANTUM_NANOS)
         .isEqualTo(MIN_BUDGET_NANOS + (MAX_LIMIT_NANOS - MIN_LIMIT_NANOS) / 2);
+    assertThat(scheduler.getBacklogNanos()).isEqualTo(MAX_LIMIT_NANOS - MIN_LIMIT_NANOS);
   }
 
   @Test

@@ -1,0 +1,1 @@
+# A failover at the full peak
