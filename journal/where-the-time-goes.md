@@ -2,13 +2,11 @@
 
 The main job at full size: 402 servers, 16,080 shards and 2 million logs, under `fleet` at 150,000 appends/s and 2 million reads/s from 64 Java clients, beside 100,000 browser tabs with 30,000 edits/s.
 
-## The questions for the next full-size run
-
-The last two runs were on different machines, and could not be compared. 72 servers show neither the failed operations nor the 30 s after a zone's return. **On the same machines, do 402 servers carry the brief's load without a failed operation and within twice the bare save, and how long does a zone's pause delay a save, with `92e86470` and with this release?**
+The question for the latest run, since the two before it were on different machines: **on the same machines, do 402 servers carry this load without a failed operation and within twice the bare save, and how long does a zone's pause delay a save, with `92e86470` and with this release?** [It comes first](#this-release-against-92e86470), and the [earlier tables](#before) follow.
 
 ## Method
 
-There were 134 virtual machines of 4 AMD EPYC cores with three servers each, in three zones, three for the controllers and 64 for the generators. Their hosts are shared, and their speeds differ by up to a factor of two. Every packet passes through a tunnel on the machine's own cores. Settings were the defaults, with `-XX:MaxRAM` of 3.6 GiB, a log of collections and the caches of `cluster train`. The load rose 60 s after a cold start, and was measured from 130 s. Each figure is one run.
+There were 134 virtual machines of 4 AMD EPYC cores with three servers each, in three zones, three for the controllers and 64 for the generators. Their hosts are shared, and their speeds differ by up to a factor of two. Every packet passes through a tunnel on the machine's own cores. Settings were the defaults, with `-XX:MaxRAM` of 3.6 GiB, a log of collections and the caches of `cluster train`. In the earlier runs, the load rose 60 s after a cold start, and was measured from 130 s.
 
 | Measure | Source |
 |---|---|
@@ -18,7 +16,81 @@ There were 134 virtual machines of 4 AMD EPYC cores with three servers each, in 
 | Shares of Gemlog's CPU time | async-profiler with kernel stacks, on six servers and the controllers, for 25 s |
 | Parts of a save | The servers' histograms of commits and of HTTP writes, interpolated within buckets that double |
 
-## Before the fixes: `451a579e`
+## This release against `92e86470`
+
+Three runs of each alternated on the same machines, each with a new cluster and its own release's clients. The first new one is `d70fccf2` with the [client's fix](zone-loss.md#the-30-s), and the others are `99bf7eec`. The load rose 40 to 100 s after the start, and was measured for 60 s from 40 s later. Two thirds of the generators then stopped, and 25 s later a zone was paused for 8 s. The Java clients' timeout was the default, 10 s. No answer was wrong, and each run read back 77,000 logs.
+
+**Hosts took 9% to 10% of the CPU time in every run,** and over 35% of the worst machine's. The Java generators issued 99% of their operations within 11 ms without a fault. The tabs' generators of this release lagged by 0.4 to 0.9 s at p99 during the pause, which their figures include. Times are in ms, one for each run.
+
+| Without a fault | `92e86470` | This release | The limit, in this release's runs | Ratio |
+|---|---|---|---|--:|
+| Java save p50 | 57, 57, 58 | 51, 54, 51 | The bare save: 33, 35, 34 | 1.5 |
+| p99 | 449, 262, 348 | 236, 696, 301 | 143, 181, 165 | 1.7, 3.8, 1.8 |
+| p99 without the generator of the busiest log | 293, 236, 289 | 229, 336, 260 | The same | 1.6, 1.9, 1.6 |
+| Longest | 2,638, 2,212, 2,376 | 3,342, 3,113, 1,286 | 856, 920, 628 | |
+| **Failed operations, of 39 million** | 85,484, 0, 0 | 0, **52,162**, 0 | | |
+| Java read p99 | 897, 328, 410 | 301, 2,621, 463 | | |
+| Java delivery p99 | 1,294, 289, 393 | 264, 3,473, 377 | | |
+| A tab's save p50 | 98, 98, 101 | 86, 91, 88 | With a round trip: 44 | 2.0 |
+| p99 | 420, 375, 399 | 354, 408, 420 | | |
+| A tab's delivery p99 | 504, 434, 459 | 430, 518, 516 | | |
+| A commit, p50 | 30, 31, 32 | 26, 28, 27 | A round trip and a sync: 11 | 2.4 |
+| Degraded shards | 11%, 9%, 12% | 3%, 13%, 6% | | |
+| Suspensions | 58, 56, 41 | 85, 52, 60 | | |
+| Tabs' lost connections | 5,850, 4,531, 5,065 | 11,250, 17,477, 19,054 | | |
+
+| A zone's pause | `92e86470` | This release |
+|---|---|---|
+| Java saves during it: p50 | 39, 83, 67 | 59, 94, 42 |
+| p99 | 4,194, 5,210, 2,474 | 2,753, 2,556, 2,605 |
+| **Longest, in it or after it** | **16,253, 11,862, 3,834** | **4,784, 4,915, 5,145** |
+| p99 in the 42 s after it | 6,685, 6,423, 264 | 238, 285, 210 |
+| **Failed operations** | **52,315, 39,087, 0** | **0, 0, 0** |
+| A tab's longest save | 7,438, 8,258, 8,847 | 4,981, 7,930, 8,094 |
+| The longest bare save during it | 218, 192, 238 | 160, 239, 229 |
+
+| Phase, in the last run | Half; 90%; last | Limit | Why the last were last |
+|---|---|---|---|
+| Servers are registered | 1.8; 2.5; 3.4 s | The JVM listens after 1.6; 2.2; 3.0 s | Their JVMs started late |
+| Shards are placed | 6.3 s, by polling. All runs of both releases took 6.0 to 8.6. | 3.4 s, and 1.6 s to send the view | No run waited for a slow server |
+| A server first suspects the paused zone | 0.34; 0.39; 0.48 s | `failure-timeout`, less half a heartbeat interval | |
+| It proposes its last removal | 0.67; 1.2; 1.9 s | The same | Not found |
+| A Java client completes its last save of over 1 s | 4; 4; 6 s | 0.4 s, and 1.1 s to push 16,080 changes to 267 servers | Not traced. Clients completed 15% of their saves in the first second, and caught up in the third. |
+
+| Time of a server's machine, without a fault | `92e86470` | This release |
+|---|--:|--:|
+| The tunnel, interrupts and probes | 39% | 39% |
+| Gemlog, computing | 15% | 13% |
+| Gemlog, compiling | 5% | 6% |
+| Gemlog, sending and receiving | 4% | 4% |
+| Gemlog, polling and waking threads | 4% | 5% |
+| Gemlog, writing to the disk | 3% | 3% |
+| Taken by the host | 10% | 10% |
+| Idle, with a write outstanding | 5% | 5% |
+| Idle | 15% | 16% |
+| A server's event loop: running; waiting for a core | 17%; 51% | 16%; 49% |
+| Of that running, failure detection | 19% | 9% |
+| The leader's event loop: running | 54% | 44% |
+| Heartbeats of a machine per second | 541 | 421 |
+| Collections: p50; p99 | 20; 75 ms | 17; 67 ms |
+
+Those are one run each, and Gemlog's parts come from profiles of two servers. These machines were quieter than the earlier ones, where the bare save took 120 ms, so they show little of what [detection under noise](failure-detection-under-noise.md) gains.
+
+Two more runs are not in the tables. The generators of the first, with `92e86470`, were started too late. The second, `6c6e96c1`, revealed the client's fault: its longest save after the pause took 15.4 s, with 116,627 errors. Without a fault it failed 559,599 operations, all of the busiest log's generator, with deliveries up to 34 s late. Reads got a larger share of a backlogged loop before the last two runs.
+
+### What stands in the way
+
+1. **The busiest log.** Every failure in a measured minute was at the one generator that sends its 3,600 appends and 12,000 reads a second over one connection. It failed in one of three runs of each release. We did not separate its primary's loop from the tunnels.
+2. **Cold servers on the slowest machines.** Some operations also failed while the load rose, in all three runs of this release and at least one of the old. They are not counted above. In the worst case, a server whose machine had 2% of its time idle left clients without an answer for 10 s, and kept its primaries for about 20 s.
+3. **A zone's pause takes 5 s, against a target of 0.7.** Detection ends after 0.5 s. What follows is 16,080 changes for each of 267 servers, their gateways and every client.
+4. **Packets.** The tunnel still takes more of a machine than Gemlog. Their number fell by only 4%.
+5. **Suspensions** still occur once a second among 402 servers, though they do not pile up. At the end of the last run's minute, the ten servers that the leader found slow would explain the 950 degraded shards.
+
+## Before
+
+These are single runs, on other machines.
+
+### Before the first fixes: `451a579e`
 
 | Phase | Typical; slowest 1%. Or half; 90%; last | Limit | Ratio | Why the last were last |
 |---|---|---|--:|---|
@@ -57,7 +129,7 @@ The servers committed the offered 180,000 appends/s. The tabs had no error, and 
 
 **The machines were busy, and mostly with packets.** Each sent 22,000 a second, or 16 for each append, which with their receipt cost the tunnel 65 µs each and Gemlog 8. A server took 0.44 cores, and its collections 0.6% of the time, with pauses of 24 ms in the median and 97 at p99. Failure detection, with its clock readings and name lookups, took about a third of the event loop's time. The leader suspended a server that had no injected fault every 3 s, and 20% of the shards had a witness in place of a member.
 
-## After the fixes: `19114a57`
+### After them: `19114a57`
 
 These were other machines, and worse ones: the bare save took twice as long, and four times at p99. **The run therefore shows no gain without a fault, and cannot exclude a loss.** The first placement came too late for the Java generators, so the same load was measured 8 minutes after the start, and 2 minutes after a zone's pause. That pause had a third of the load, since two zones cannot carry all of it on these machines.
 
@@ -93,7 +165,7 @@ No answer was wrong at either load, and 225,000 logs were read back. At the full
 
 A server's event loop ran for 23% of the time and waited for a core for 50%. The leader's ran for 63%, as before: its verdicts fell from 42% of that to 15%, and its collections from 14% of the time to 2%, but sending rose to 28%. It suspended a server without an injected fault every 5.5 s, and 23% of the shards were degraded at the end. Besides the zone's, one election occurred under 100,000 tabs, and one in the overload below.
 
-## Raising the load
+### Raising the load
 
 | Servers | Load | Result |
 |---|---|---|
@@ -101,7 +173,7 @@ A server's event loop ran for 23% of the time and waited for a core for 50%. The
 | 48, `451a579e` | The density of 420,000 appends/s and 400,000 tabs on 400 servers | No error. Java saves took 91; 393 ms, and the tabs' 166; 819. One of ten Java generators missed its start. |
 | 48, `451a579e` | The density of 1 million appends/s and 1 million tabs | Not carried, by the servers or by the generators. Java saves took 541 ms; 8.7 s, with 272,429 errors, and the tabs' 3; 42 s. Gateways refused presence at half of `http-buffer-size`, so 5,740 tabs ended without their room's latest values. No entry was wrong. |
 
-## What stands in the way
+### What stood in the way
 
 1. **Packets.** The tunnel takes more of a machine than Gemlog, so these machines cannot show the target's load. Gemlog's part is their number: 16 to 20 for each append with its reads, since traffic between 400 servers and 470 clients hardly batches.
 2. **Failure detection grows with noise.** Late peers are probed four times as often, and witnesses add peers. A machine sent 2,900 heartbeats a second, where ten peers a server need 300, and 5,400 after the zone's pause. That work makes more peers late.

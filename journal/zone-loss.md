@@ -29,7 +29,7 @@ On real machines the leader now survives, or nearly, and the cluster recovers by
 | Six on each machine, 5,000 appends/s and 4,000 tabs | 0 | 1.0; 5.3 s | 32 s |
 | Three on each, 50,000 appends/s and 30,000 tabs | 2 | 1.1; 5.9 s | 35 s |
 
-The servers are now the limit. Their machines had under 5% of their time idle in the median, while they applied the changes, connected to witnesses and probed late peers. In both runs a few saves waited for about 30 s, until 25 s after the zone's return. That cause was not found.
+The servers are now the limit. Their machines had under 5% of their time idle in the median, while they applied the changes, connected to witnesses and probed late peers. In both runs a few saves waited for about 30 s, until 25 s after the zone's return. That cause was [found later](#the-30-s).
 
 ## What failed
 
@@ -53,11 +53,11 @@ The simulator shows no save above 3.5 s after a zone's return, with 27 or 63 ser
 
 They did not, on 24 machines with 12 for generators. The longest Java save of a pause was 0.59 s with `92e86470` and 0.57 s with the changes. At 1.7 times the fleet's density, and without reducing the load, it was 4.7 s, just after the return, when a profiler also started on two machines.
 
-They showed another tail. **A tab's longest save was 6.5 to 7.2 s in all three runs.** A tab tries the next server after 0.1, 0.4, 1.6 and 6.4 s, and one tab in 81 draws four paused servers in a row.
+They showed another tail. **A tab's longest save was 6.5 to 7.2 s in all three runs.** A tab tried the next server after 0.1, 0.4, 1.6 and 6.4 s, and one tab in 81 draws four paused servers in a row. The attempts now follow each other more quickly.
 
-## Long saves after the return
+## Long saves after the return, in the simulator
 
-The simulator shows them once a change of the view costs time: 6 to 18 µs for the sender and 100 to 300 for the receiver, so that 54 servers are as busy as 402. There are two mechanisms.
+The simulator shows some once a change of the view costs time: 6 to 18 µs for the sender and 100 to 300 for the receiver, so that 54 servers are as busy as 402. There are two mechanisms.
 
 1. Noise has removed two members of a shard, and the third is in the lost zone. The shard waits for the whole pause, and then for a recovery.
 2. The return is some 37,000 changes at full size. Servers that fall behind are removed for their silence, which adds more changes.
@@ -68,3 +68,21 @@ Both begin with needless removals, so the longer timeouts help. Each pair is one
 |---|--:|--:|--:|
 | Before | 11.3 s | 5.5 s | 7.0 s |
 | After | 1.9 s | 2.2 s | 3.2 s |
+
+Neither was the cause of the 30 s.
+
+## The 30 s
+
+With 402 servers, up to 5 of 21 Java clients completed almost nothing from the pause until up to 16 s after the return, **also at the servers that had never stopped.** Most others recovered in 4 s. So the fault was in the client.
+
+Our first guess was that each closed connection visited the routes of all 16,080 shards. A profile of four clients gave that 3% to 7% of their event loops, and **decoding changes of the view 41% to 82%.** A client that saw a newer index in a pong or a refusal fetched the changes from that server, with one fetch in flight *per connection*. While its writes waited it pinged every server, so 267 sent it up to 800 KB each. By the time it had read those, the view had changed again, and its results waited behind the next round. That lasted for as long as the view kept changing. [Servers had had the same fault](fleet-scale.md#1000-servers-never-settled).
+
+A client now has at most three such fetches in flight, and a connection knows its own routes. `ZoneLossScenarioTest` counts the fetches. The simulator had not shown it because its views were small, and we had not counted a client's messages.
+
+| 402 servers | Longest Java save | Failed operations |
+|---|---|---|
+| `92e86470` | 16.3, 11.9, 3.8 s | 52,315, 39,087, 0 |
+| With the servers' changes above | 15.4 s | 116,627 |
+| And the client's | 4.8, 4.9, 5.1 s | 0, 0, 0 |
+
+The target of 500 ms is [still missed](where-the-time-goes.md#what-stands-in-the-way). A tab's longest save took 5.0 to 8.1 s, which was not traced.
