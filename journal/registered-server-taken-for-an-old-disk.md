@@ -6,6 +6,15 @@
 - **Fix:** A view is not outdated if the process greets with exactly the incarnation that the controllers know. The first version took any higher one too; an independent reviewer (a model) saw that an old disk could then pass after a rollback of the controllers.
 - **Test:** Only that seed, which no longer fails. No scripted scenario has this timing yet.
 
+## The same race in an upgrade
+
+- **Found by:** `DiskFormatTest`, once in CI. On a crowded machine, 22 of 24 loops that opened the archive of 0.1.0 failed within four starts.
+- **Symptom:** After an upgrade from 0.1.0, intact shards waited for `admin reopen`.
+- **Cause:** The controllers record their boots only after the migration, so a server may have registered by then. One that was ready counted as running. One that was about to be ready showed its stored view, with the mark of a replaced disk, which the extracted archive gets. Why it gets that mark was not examined.
+- **Wrong guess:** That only the incarnation of the greeting was missing. Correcting that changed nothing.
+- **Fix:** A process that has registered on the same connection counts as running. Then 48 of 48 starts passed, of which 17 met the race.
+- **Test:** That test, which meets the race only by chance.
+
 ## An audit that was too strict
 
 Seed 637 failed in the same run. After a justified `admin reopen`, a former witness returned with uncommitted records beyond the reopened tail, and the status advised `accept-loss`. That is the documented answer, since such a server cannot tell that they are uncommitted. The simulated operator had permitted that advice only after a salvage, and now also for a shard that it has reopened. That is less strict than it could be, since it does not require those records to be uncommitted. The checks of acknowledged appends are unchanged.

@@ -200,7 +200,7 @@ public final class Controller implements Node {
   }
 
   private void handleView(
-      Hello server, ClusterDelta view, long diskIncarnation, boolean diskReplaced) {
+      Hello server, long processId, ClusterDelta view, long diskIncarnation, boolean diskReplaced) {
     int serverId = (int) server.id();
     formation.handleView(serverId, view, diskIncarnation);
     if (leader != null) {
@@ -208,7 +208,15 @@ public final class Controller implements Node {
       ServerInfo known = getView().findServer(serverId);
       boolean registered = known != null && known.incarnation() == server.incarnation();
       long incarnation = registered && diskIncarnation > 0 ? server.incarnation() : diskIncarnation;
-      leader.getRebootGuard().handleView(serverId, view, incarnation, diskReplaced);
+      // One that has registered with this leader counts as running, which it is about to be.
+      boolean running = known != null && processId != 0 && known.processId() == processId;
+      leader
+          .getRebootGuard()
+          .handleView(
+              serverId,
+              view,
+              running ? ViewCollection.RUNNING : incarnation,
+              diskReplaced && !running);
     }
   }
 
@@ -284,6 +292,9 @@ public final class Controller implements Node {
     private @Nullable Hello peer;
     private @Nullable ConnectionRelay relay;
 
+    /** That of a registration on this connection, whose greeting then had no incarnation, or 0. */
+    private long processId;
+
     Session(Connection connection) {
       this.connection = connection;
     }
@@ -293,6 +304,9 @@ public final class Controller implements Node {
       if (relay != null) {
         relay.onMessage(message);
         return;
+      }
+      if (message instanceof Register register) {
+        processId = register.processId();
       }
       if (peer == null) {
         handleHello(message);
@@ -313,7 +327,8 @@ public final class Controller implements Node {
           if (bootstrapId != 0 && bootstrapId == getView().getMetadata().bootstrapId()) {
             serverViewIndex = Math.max(serverViewIndex, stored.delta().index());
           }
-          handleView(peer, stored.delta(), stored.diskIncarnation(), stored.diskReplaced());
+          handleView(
+              peer, processId, stored.delta(), stored.diskIncarnation(), stored.diskReplaced());
         }
         case UndecidedProposals undecided when role == Role.SERVER -> {
           if (leader != null) {
@@ -362,7 +377,8 @@ public final class Controller implements Node {
           publisher.handleFetch(request, connection);
         }
         case ViewUpdate update when role == Role.SERVER ->
-            handleView(peer, update.delta(), ViewCollection.RUNNING, /* diskReplaced= */ false);
+            handleView(
+                peer, processId, update.delta(), ViewCollection.RUNNING, /* diskReplaced= */ false);
         case Ping _ ->
             connection.send(new Pong(getView().getIndex(), context.loop().getClockMillis()));
         case Pong _ when leader != null -> leader.handlePong(connection);
