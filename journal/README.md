@@ -70,6 +70,9 @@ One entry for each design decision, with the options, their measurements and the
 - [Saves, reads and subscriptions directly after a failover](catch-up-after-a-failover.md)
 - [Slowness is judged at the leader](slowness-at-the-leader.md)
 - [Failover at peak load](failover-at-peak-load.md)
+- [Saves first](saves-first.md)
+- [Successors by load](balanced-successors.md)
+- [A failover at the full peak](failover-at-the-full-peak.md)
 - [Repeating subscriptions behind the writes](paced-resubscription.md)
 - [What a moved subscription costs](moved-subscriptions.md)
 - [A ramp for the primaries of a new process](handoff-ramp.md)

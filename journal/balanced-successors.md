@@ -11,7 +11,7 @@
 
 Below 2,000 records a second, and for a shard that has changed since, the hash still decides.
 
-**Result.** In five pauses at 150,000 appends/s, the busiest survivor had 0% to 7% more than a fifth of the load. [The table](failover-at-the-full-peak.md) has the gain in latency.
+**Result.** In five pauses at 150,000 appends/s, the busiest survivor had 0% to 7% more than a fifth of the load. [The table](failover-at-the-full-peak.md) shows no gain in latency for the one comparison.
 
 **What remains.** After a crash, the backups often propose themselves before the leader decides, by the hash: 24,500 to 32,300 appends/s in one run. Reads and subscriptions count only as far as they follow the writes.
 
