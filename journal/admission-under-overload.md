@@ -74,7 +74,7 @@ In the simulator, with 150 clients, twice and ten times the capacity leave no ou
 
 - 304 of 9.5 million outcomes were unknown, all from the first 6 s. A write can wait behind a turn that is far longer than the previous ones.
 - Rejections are immediate only from 4 to 8 s on, and the backlog of the onset takes about 15 s to end.
-- In `LoadShedderTest.queueShrinksAfterItHasOvershot`, 5 s of eightfold overload let 26,000 accepted requests exceed their timeout of 10 s. The model queue had discarded them silently. It now counts them and asserts zero, so that test is expected to fail. `queueShrinksAfterItsExcessHasTimedOut` still checks the final queue length.
+- In `LoadShedderTest.queueShrinksAfterItHasOvershot`, 5 s of eightfold overload let 26,000 accepted requests exceed their timeout of 10 s. The model queue had discarded them silently. It now counts them and asserts zero. That was [fixed later](sudden-overload.md).
 - Under the limit, the servers completed about 125,000/s, against 155,000/s with the deep backlog, whose batches are larger.
 - Ten times the peak was tested only in the simulator. Clients of earlier releases have no window. A server with TLS still accepts one connection per iteration.
 

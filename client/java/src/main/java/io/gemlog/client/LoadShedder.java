@@ -7,8 +7,9 @@ import java.util.function.LongSupplier;
 /**
  * Decides when the client rejects new writes, or new reads, for one server. Bursts, outages and
  * failovers keep their whole timeout. Once a growing backlog has delayed results by half of that
- * timeout, or has lasted for most of it without a change of a primary, or has filled the client's
- * buffer, only what the server completes in one interval may wait.
+ * timeout, or has lasted for most of it without a change of a primary, or would take most of it at
+ * the best rate of any server, or has filled the client's buffer, only what the server completes in
+ * one interval may wait.
  *
  * <p>Callers reject on their own threads, since the loop must send the accepted requests. The loop
  * owns everything else. See journal/admission-under-overload.md.
@@ -62,10 +63,31 @@ final class LoadShedder {
     private int requestCount;
     private long primaryChangeCount;
 
+    // The highest rate of any server in any interval, and when it last rose.
+    private double maxResultsPerNano;
+    private long maxRateNanos;
+
     /** {@code sheddingCount} counts the shedders that have a limit. */
     Group(LongSupplier nanoClock, AtomicInteger sheddingCount) {
       this.nanoClock = nanoClock;
       this.sheddingCount = sheddingCount;
+    }
+
+    private void recordRate(double resultsPerNano, long nowNanos) {
+      if (resultsPerNano > maxResultsPerNano * MIN_PEAK_GROWTH) {
+        maxResultsPerNano = resultsPerNano;
+        maxRateNanos = nowNanos;
+      }
+    }
+
+    /**
+     * Returns whether {@code count} requests take longer than {@code nanos} at the highest rate.
+     * That says nothing while it is low, or rises as on a new connection or in a new process.
+     */
+    private boolean exceedsCapacity(int count, double nanos, long nowNanos) {
+      return count > nanos * maxResultsPerNano
+          && maxResultsPerNano * DECISION_NANOS >= MIN_SIGNIFICANT_COUNT
+          && nowNanos - maxRateNanos >= DECISION_NANOS;
     }
 
     private boolean hasRejectedRecently(long nowNanos) {
@@ -201,6 +223,7 @@ final class LoadShedder {
         /* idle= */ Math.max(intervalStartCount, requestCount) < MIN_QUEUE_COUNT);
     updateDurations(elapsedNanos, meanLatencyNanos, timeoutNanos);
     backlogGrew = group.requestCount > intervalStartTotalCount;
+    group.recordRate((double) resultCount / elapsedNanos, nowNanos);
 
     // The first saturated interval may contain an outage, and understate the rate.
     double weight = saturatedIntervals > 2 || limitCount != UNLIMITED ? DECAY_FACTOR : 0;
@@ -275,8 +298,8 @@ final class LoadShedder {
   }
 
   /**
-   * Judges by measured latencies only, since the rate of a failover or a noisy moment predicts
-   * nothing. A constant count of requests indicates a caller that limits its own concurrency.
+   * Predicts a wait only from the highest rate, since that of a failover or a noisy moment does not
+   * last. A constant count of requests indicates a caller that limits its own concurrency.
    */
   private boolean isOverloaded(long meanLatencyNanos, long timeoutNanos, long nowNanos) {
     // Rejections for another server end the growth of the total.
@@ -287,7 +310,9 @@ final class LoadShedder {
                     saturationPeakCount * MIN_PEAK_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
     // The backlog began an interval before it saturated one.
     long durationNanos = stableNanos + intervalNanos;
-    return (rejectedInInterval && stableNanos >= DECISION_NANOS)
+    boolean exceedsCapacity =
+        group.exceedsCapacity(requestCount, MAX_DURATION_TIMEOUT_SHARE * timeoutNanos, nowNanos);
+    return (stableNanos >= DECISION_NANOS && (rejectedInInterval || (growing && exceedsCapacity)))
         || (growing
             && lateNanos >= DECISION_NANOS
             && (meanLatencyNanos > MAX_LATENCY_TIMEOUT_SHARE * timeoutNanos

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoadShedderTest {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -36,9 +35,6 @@ class LoadShedderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an eightfold overload is shed too late, and accepted requests exceed their timeout",
-      withExceptions = AssertionError.class)
   void queueShrinksAfterItHasOvershot() {
     runQueue(5000, 8, 1);
     runQueue(20_000, 2, 1);
