@@ -27,4 +27,4 @@ All of the seeds 1 to 30 fail on `92e86470`. The bugs are assigned by the failin
 
 CI runs one seed of each row. With the first fixes, 6 of 36 seeds failed, all on [one new bug](yjs-cleared-storage.md). After its fix, the seeds 17 to 92 passed.
 
-It has no wrong snapshots, empty tokens or server failures, which have tests of their own.
+The seeds from 100 on also store [wrong snapshots](yjs-save-before-the-snapshot-check.md). It has no empty tokens or server failures, which have tests of their own.

@@ -18,7 +18,6 @@
   1. An offline edit was in IndexedDB and in the application's snapshot. After a reload it counted as unverified, so it was `saved`, never appended, and gone with the snapshot. A restored record now takes its edits out of the unverified content, and stays until the check has ended.
   2. An edit beside the insertion was saved while the check replaced the snapshot, and stayed hidden, since that sender's copy of the log had the snapshot. A surplus now always loads the document again from a trusted start, whose sender appends what edits depend on until the provider ends.
   3. Wrong content deleted an offline edit, which Yjs collected. It was appended without content, and still replaced its key's saved value. Nothing is now collected in a remote transaction while content is unverified, and a restored update whose parent is already collected is appended as it was stored.
-- **Open:** An editor saves an edit beside the insertion after another has replaced the snapshot and ended, and closes before its own check does. Nobody has the insertion then, and the edit stays hidden. The replacing editor covers the entries up to its end. Covering later ones needs a second round trip for every save until the check ends, which was not built. A test is marked `test.fails`.
-- **Limit:** Until the check ends, an edit that only such a snapshot and IndexedDB have shows as `saved`. If the page closes first, its next load appends the edit.
+- **Left open, and [fixed later](yjs-save-before-the-snapshot-check.md):** An edit beside the insertion stayed hidden if another editor had replaced the snapshot, and its page closed before its own check ended. Until the check ended, an edit that only such a snapshot and IndexedDB had showed as `saved`.
 - **Cost:** Until the check ends, each append tests one clock for each Yjs client of the snapshot. Only a document with such insertions compares its whole content for each append. Not timed.
 - **Test:** `yjs-wrong-snapshots.test.ts`. Nine of its new cases failed before.

@@ -24,7 +24,7 @@ Each read carries the reason why its start should be whole.
 | Test only that the snapshot has the ids of each entry | Not built. It misses a deletion that no entry has. The entries' own delete sets do not list what Yjs deletes in a conflict, so that needs the document. |
 | Rebuild the document in the background, and compare the ranges of insertions and deletions | Chosen. It shares its reader with `compact()`, and reads 1,000 entries at a time, so that input is handled between them. |
 
-Yjs cannot remove a change from a document. Loading again after a snapshot with a surplus would append that surplus, and make a faulty editor's deletion permanent. So the provider replaces the snapshot and ends. If later entries depend on the surplus, it is appended after all.
+Yjs cannot remove a change from a document. Loading again after a snapshot with a surplus would append that surplus, and make a faulty editor's deletion permanent. So the provider replaces the snapshot, and [stays `offline`](yjs-save-before-the-snapshot-check.md). If later entries depend on the surplus, it is appended after all.
 
 The check does not compare values under equal ids. `compact()` never uses that snapshot, so the entries decide in the end.
 

@@ -18,6 +18,22 @@ export interface WorkspaceOptions {
   /** The listener then writes this and a number into each new instance, before it creates the provider. */
   openingText?: string;
   snapshotThresholdBytes?: number;
+  /** Delays each check of a snapshot. */
+  checkDelayMillis?: number;
+}
+
+/** Runs `delay` before each read from a trusted start, with which the check of a snapshot begins. */
+export function delaySnapshotChecks(
+  client: GemlogClient,
+  delay: () => Promise<unknown>,
+): void {
+  const getCatalog = Reflect.get(client, "getSnapshotCatalog") as () => unknown;
+  Object.assign(client, {
+    async getSnapshotCatalog(...parameters: unknown[]) {
+      await delay();
+      return Reflect.apply(getCatalog, client, parameters);
+    },
+  });
 }
 
 /** A root document and its subdocuments, each with a provider and an undo history, in a page. */
@@ -36,6 +52,15 @@ export class PageWorkspace {
     const { url, token, gc, listenerFirst } = options;
     const getToken = token === undefined ? undefined : () => options.token!;
     this.client = new GemlogClient({ urls: [url], getToken });
+    if (options.checkDelayMillis) {
+      delaySnapshotChecks(
+        this.client,
+        () =>
+          new Promise((resolve) =>
+            setTimeout(resolve, options.checkDelayMillis),
+          ),
+      );
+    }
     this.root = new Y.Doc({ guid: ROOT, gc });
     const listen = () =>
       this.root.on("subdocs", ({ added }) =>

@@ -1,6 +1,7 @@
 /** A change that only a snapshot has reaches the log only if an edit depends on it. */
 
 import type { GemlogClient } from "@gemlog/client";
+import type { Page } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import * as Y from "yjs";
 import { encodeState } from "../../client/browser/src/yjs/snapshot-format.js";
@@ -9,6 +10,10 @@ import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 import { FaultProxy } from "./fault-proxy.js";
 import { compactAndTrim, loadEditor, openEditor } from "./yjs-fixtures.js";
+import {
+  delaySnapshotChecks,
+  type WorkspaceOptions,
+} from "./yjs-page-workload.js";
 
 vi.setConfig({ testTimeout: 120_000 });
 
@@ -62,16 +67,39 @@ async function putSnapshot(client: GemlogClient, log: string, doc: Y.Doc) {
 async function replaceWrongSnapshot(log: string): Promise<void> {
   const { provider } = await loadDocument(log);
   await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
+  provider.destroy();
 }
 
-/** Makes the first background check of a snapshot wait forever. */
-function blockFirstCheck(client: GemlogClient): GemlogClient {
-  return Object.assign(client, {
-    getSnapshotCatalog() {
-      Reflect.deleteProperty(client, "getSnapshotCatalog");
-      return new Promise(() => undefined);
-    },
+/** Makes the first background check of a snapshot wait for `resumed`, or forever. */
+function blockFirstCheck(
+  client: GemlogClient,
+  resumed = new Promise(() => undefined),
+): GemlogClient {
+  delaySnapshotChecks(client, () => {
+    Reflect.deleteProperty(client, "getSnapshotCatalog");
+    return resumed;
   });
+  return client;
+}
+
+/** Returns an editor whose check of its snapshot waits for `resumeCheck`. */
+async function loadWithPausedCheck(log: string, doc?: Y.Doc) {
+  let resumeCheck!: (value?: unknown) => void;
+  const resumed = new Promise((resolve) => (resumeCheck = resolve));
+  const client = blockFirstCheck(openClient(url), resumed);
+  const editor = await loadEditor(client, log, {}, doc);
+  await waitForCheck(client);
+  return { ...editor, resumeCheck };
+}
+
+/** Waits until the log has the entries that `edit` causes. They need not count as saved. */
+async function appendEdit(log: string, edit: () => unknown): Promise<void> {
+  const client = openClient(url);
+  const entryNumber = await client.getLastEntryNumber(log);
+  await edit();
+  await pollValue(() => client.getLastEntryNumber(log)).toBeGreaterThan(
+    entryNumber,
+  );
 }
 
 async function waitForCheck(client: GemlogClient): Promise<void> {
@@ -80,27 +108,34 @@ async function waitForCheck(client: GemlogClient): Promise<void> {
   );
 }
 
-/** Leaves unsaved edits in a tab that has not checked the wrong snapshot, and replaces that. */
-async function storeCheckpoint(prefix: string, deletionLength: number) {
+/** Loads a page whose checks of snapshots wait forever. */
+function loadUnchecked(tab: Page, options: WorkspaceOptions) {
+  return tab.evaluateHandle(async (options) => {
+    const page = new gemlog.PageWorkspace(options);
+    gemlog.delaySnapshotChecks(page.client, () => new Promise(() => undefined));
+    await new Promise((resolve) => page.provider.once("sync", resolve));
+    return page;
+  }, options);
+}
+
+async function openUncheckedTab(prefix: string) {
   const proxy = await FaultProxy.start(url);
   onTestFinished(() => proxy.stop());
   const tab = await browser.openTab();
   onTestFinished(() => tab.close());
   const options = { url: proxy.url, prefix };
-  await tab.evaluate(
-    async ({ options, deletionLength }) => {
-      const page = new gemlog.PageWorkspace(options);
-      Object.assign(page.client, {
-        getSnapshotCatalog: () => new Promise(() => undefined),
-      });
-      await new Promise((resolve) => page.provider.once("sync", resolve));
-      page.root.getText().delete(0, deletionLength);
-      page.appendText("!");
-      page.destroyProviders();
-      page.client.close();
-    },
-    { options, deletionLength },
-  );
+  return { tab, proxy, options, page: await loadUnchecked(tab, options) };
+}
+
+/** Leaves unsaved edits in a tab that has not checked the wrong snapshot, and replaces that. */
+async function storeCheckpoint(prefix: string, deletionLength: number) {
+  const { tab, proxy, options, page } = await openUncheckedTab(prefix);
+  await page.evaluate((page, deletionLength) => {
+    page.root.getText().delete(0, deletionLength);
+    page.appendText("!");
+    page.destroyProviders();
+    page.client.close();
+  }, deletionLength);
   await tab.reload();
   await replaceWrongSnapshot(`${prefix}root`);
   return { tab, proxy, options };
@@ -110,7 +145,9 @@ test("an edit from before the load does not append the snapshot's deletion", asy
   await storeWrongSnapshot("early", "one two");
   const client = blockFirstCheck(openClient(url));
 
-  await openEditor(client, "early").saveText("!");
+  await appendEdit("early", () =>
+    openEditor(client, "early").text.insert(0, "!"),
+  );
 
   await replaceWrongSnapshot("early");
   expect((await loadDocument("early")).getText()).toContain("one two");
@@ -188,13 +225,12 @@ test("an edit inside one insertion of the snapshot is saved with only that one",
   expect(reader.errors).toEqual([]);
 });
 
-test("an edit that was saved before the check keeps the insertion that it depends on", async () => {
+test("an edit that was appended before the check keeps the insertion that it depends on", async () => {
   const { provider, text } = await openUnchecked("dependent", prependWord);
   text.insert(1, "r");
   blockFirstCheck(provider.client);
-  provider.connect();
-  await provider.flush();
-  provider.destroy();
+  await appendEdit("dependent", () => provider.connect());
+  provider.disconnect();
   const client = openClient(url);
 
   await loadEditor(client, "dependent");
@@ -225,8 +261,8 @@ test("an edit beside the insertion during the snapshot's replacement is visible"
   expect((await loadDocument("replacing")).getText()).toBe("brad one two");
 });
 
-test("an offline edit in IndexedDB is appended although a snapshot has it", async () => {
-  const prefix = "author/";
+/** Returns a reloaded tab with the offline edit "two", which a snapshot has too. */
+async function storeOfflineEditInSnapshot(prefix: string) {
   const log = `${prefix}root`;
   const { provider, saveText } = await loadDocument(log);
   await saveText("one ");
@@ -249,6 +285,13 @@ test("an offline edit in IndexedDB is appended although a snapshot has it", asyn
   Y.applyUpdate(doc, new Uint8Array(state));
   await putSnapshot(provider.client, log, doc);
   await tab.reload();
+  return { tab, options };
+}
+
+test("an offline edit in IndexedDB is appended although a snapshot has it", async () => {
+  const prefix = "author/";
+  const log = `${prefix}root`;
+  const { tab, options } = await storeOfflineEditInSnapshot(prefix);
 
   await tab.evaluateHandle(
     (options) => new gemlog.PageWorkspace(options),
@@ -262,21 +305,135 @@ test("an offline edit in IndexedDB is appended although a snapshot has it", asyn
   expect((await loadDocument(log)).getText()).toBe("one two");
 });
 
-test.fails(
-  "an edit beside the insertion is visible if its page closes unchecked, after the replacement",
-  async () => {
-    await storeWrongSnapshot("closed", "one two", prependWord);
-    const client = blockFirstCheck(openClient(url));
-    const { provider, text } = await loadEditor(client, "closed");
-    await replaceWrongSnapshot("closed");
-    text.insert(1, "r");
+test("an edit beside the insertion is visible once it is saved, after the replacement", async () => {
+  await storeWrongSnapshot("closed", "one two", prependWord);
+  const { provider, text, resumeCheck } = await loadWithPausedCheck("closed");
+  await replaceWrongSnapshot("closed");
 
+  await appendEdit("closed", () => text.insert(1, "r"));
+
+  expect((await loadDocument("closed")).getText()).toBe("one two");
+  expect(provider.hasUnsavedChanges).toBe(true);
+  resumeCheck();
+  await provider.flush();
+  provider.client.close();
+  expect((await loadDocument("closed")).getText()).toBe("brad one two");
+});
+
+test("a reload saves an edit beside the insertion whose page has crashed unchecked", async () => {
+  const prefix = "crashed/";
+  const log = `${prefix}root`;
+  await storeWrongSnapshot(log, "one two", prependWord);
+  const { tab, page, options } = await openUncheckedTab(prefix);
+  await replaceWrongSnapshot(log);
+  await appendEdit(log, () =>
+    page.evaluate(({ root, provider }) => {
+      root.getText().insert(1, "r");
+      // A crash runs neither timers nor `pagehide` listeners.
+      queueMicrotask(() =>
+        Object.assign(provider["store"]!, { writeCheckpoint() {} }),
+      );
+    }),
+  );
+  await tab.reload();
+
+  await tab.evaluate(
+    (options) => new gemlog.PageWorkspace(options).provider.flush(),
+    options,
+  );
+
+  expect((await loadDocument(log)).getText()).toBe("brad one two");
+});
+
+test("an offline edit that only IndexedDB and an unchecked snapshot have is unsaved", async () => {
+  const prefix = "unchecked-author/";
+  const { tab, options } = await storeOfflineEditInSnapshot(prefix);
+
+  const page = await loadUnchecked(tab, options);
+
+  expect(await page.evaluate((page) => page.getState())).toMatchObject({
+    texts: { root: "one two" },
+    saveState: "saving",
+    hasUnsavedChanges: true,
+  });
+});
+
+test("a correct snapshot is saved once its check has passed, without a second append", async () => {
+  await storeWrongSnapshot("correct", "one two", () => undefined);
+  const { provider, text, resumeCheck } = await loadWithPausedCheck("correct");
+  expect(provider).toMatchObject({
+    saveState: "saving",
+    hasUnsavedChanges: false,
+  });
+  await appendEdit("correct", () => text.insert(7, "!"));
+
+  resumeCheck();
+
+  await provider.flush();
+  expect(provider.saveState).toBe("saved");
+  expect(await provider.client.getLastEntryNumber("correct")).toBe(2);
+});
+
+test("an edit after the error is saved, and the document is never `saved`", async () => {
+  await storeWrongSnapshot("later", "one two");
+  const { provider, saveText } = openEditor(openClient(url), "later");
+  const states = new Set<string>();
+  provider.on("save-state", ({ state }) => states.add(state));
+  await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
+
+  await saveText("!");
+
+  expect((await loadDocument("later")).getText()).toBe("one two!");
+  expect(states).toEqual(new Set(["saving", "offline"]));
+});
+
+/** Opens a subdocument of `parent`, in the log that its guid names. */
+function loadSubdocument(parent: Y.Doc, key: string) {
+  const doc = parent.getMap<Y.Doc>("pages").get(key)!;
+  return loadEditor(openClient(url), doc.guid, {}, doc);
+}
+
+test.each([{ isChecked: false }, { isChecked: true }])(
+  "an edit in a subdocument that only the snapshot has is reachable, with isChecked=$isChecked",
+  async ({ isChecked }) => {
+    const log = `parent-${isChecked}`;
+    await storeWrongSnapshot(log, "one two", (doc) =>
+      doc.getMap("pages").set("page", new Y.Doc({ guid: `${log}-page` })),
+    );
+    const { provider, doc, resumeCheck } = await loadWithPausedCheck(log);
+    await replaceWrongSnapshot(log);
+    if (isChecked) {
+      resumeCheck();
+      await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
+    }
+
+    (await loadSubdocument(doc, "page")).text.insert(0, "edit");
+
+    resumeCheck();
     await provider.flush();
-    provider.destroy();
-
-    expect((await loadDocument("closed")).getText()).toBe("brad one two");
+    const reader = await loadDocument(log);
+    expect([...reader.doc.getMap("pages").keys()]).toEqual(["page"]);
+    expect((await loadSubdocument(reader.doc, "page")).getText()).toBe("edit");
+    await pollValue(() => provider.saveState).toBe("saved");
   },
 );
+
+test("a parent is not `saved` while its subdocument has a wrong snapshot's content", async () => {
+  await storeWrongSnapshot("child", "one two", prependWord);
+  const { provider, doc } = await loadDocument("child-parent");
+  const child = doc
+    .getMap<Y.Doc>("pages")
+    .set("page", new Y.Doc({ guid: "child" }));
+  await provider.flush();
+
+  const { resumeCheck } = await loadWithPausedCheck("child", child);
+
+  expect(provider.saveState).toBe("saving");
+  resumeCheck();
+  await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
+  child.destroy();
+  expect(provider.saveState).toBe("saved");
+});
 
 test("the editor that replaces the snapshot appends what another's edit depends on", async () => {
   await storeWrongSnapshot("other", "one two", prependWord);
@@ -284,9 +441,8 @@ test("the editor that replaces the snapshot appends what another's edit depends 
   const client = openClient(url);
   vi.spyOn(client, "putSnapshot").mockImplementationOnce(
     async (...parameters) => {
-      author.text.insert(1, "r");
-      await author.provider.flush();
-      author.provider.destroy();
+      await appendEdit("other", () => author.text.insert(1, "r"));
+      author.provider.disconnect();
       return client.putSnapshot(...parameters);
     },
   );
@@ -444,8 +600,15 @@ test("a fork's snapshot that deletes inherited content is reported, and kept", a
   await storeWrongSnapshot("unproved", "two");
   const snapshots = await openClient(url).listSnapshots("unproved");
 
-  const { provider, errors } = await loadDocument("unproved");
+  const { provider, errors, saveText } = await loadEditor(
+    openClient(url),
+    "unproved",
+    { snapshotThresholdBytes: 1 },
+  );
 
   await pollValue(() => errors).toMatchObject([{ code: "incomplete" }]);
+  expect(provider.saveState).toBe("offline");
+  await saveText("!");
+  await saveText("?");
   expect(await provider.client.listSnapshots("unproved")).toEqual(snapshots);
 });

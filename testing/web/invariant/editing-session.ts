@@ -42,6 +42,8 @@ export class EditingSession {
   names = ["root"];
   /** The edits that were saved in a cluster that has been replaced. */
   obsoleteMarkers: string[] = [];
+  /** The markers and subdocuments that a wrong snapshot has inserted. */
+  readonly wrongInsertions: string[] = [];
   readonly tabs: Tab[] = [];
   backend!: GemlogClient;
   deployment!: Deployment;
@@ -86,7 +88,7 @@ export class EditingSession {
     await Promise.all(this.tabs.map((tab) => this.unloadTab(tab)));
   }
 
-  async reloadTab(tab: Tab): Promise<void> {
+  async reloadTab(tab: Tab, checkDelayMillis = 0): Promise<void> {
     const { random, prefix } = this;
     await this.unloadTab(tab);
     tab.id = this.createId();
@@ -100,6 +102,7 @@ export class EditingSession {
         listenerFirst: prng.bool(random),
         openingText: prng.bool(random) ? `opened-${tab.id}` : undefined,
         snapshotThresholdBytes: prng.oneOf(random, [1000, 128 << 10]),
+        checkDelayMillis,
       },
     );
   }
@@ -126,15 +129,23 @@ export class EditingSession {
   async settleTabs(): Promise<void> {
     this.network.setMode("online");
     for (const tab of this.tabs) {
-      await pollValue(() => this.getState(tab)).toMatchObject({
-        saveState: "saved",
-        isSynced: true,
-      });
+      await this.waitUntilSaved(tab);
     }
     await this.checkInvariant();
   }
 
-  /** Runs `action` with a new provider of the backend, once that has loaded or failed. */
+  /** Reloads a tab that reports a wrong snapshot, as its application must. */
+  async waitUntilSaved(tab: Tab): Promise<void> {
+    await pollValue(async () => {
+      const state = await this.getState(tab);
+      if (state.errorCode === "wrong-snapshot" && !state.hasUnsavedChanges) {
+        await this.reloadTab(tab);
+      }
+      return state;
+    }).toMatchObject({ saveState: "saved", isSynced: true });
+  }
+
+  /** Runs `action` with a new provider of the backend, once that is `saved` or has failed. */
   async withReader<T>(
     name: string,
     action: (provider: GemlogProvider) => T,
@@ -148,21 +159,26 @@ export class EditingSession {
       },
     );
     try {
-      await new Promise<void>((resolve) => {
-        provider.on("sync", () => resolve());
-        provider.on(
-          "connection-error",
-          (error) =>
-            "code" in error && error.code !== "unavailable" && resolve(),
-        );
-      });
-      return await action(provider);
+      const code = await new Promise((resolve) =>
+        provider.on("save-state", ({ state, error }) => {
+          const code = error && "code" in error ? error.code : "unavailable";
+          if (state === "saved" || code !== "unavailable") {
+            resolve(code);
+          }
+        }),
+      );
+      return await (code === "wrong-snapshot"
+        ? this.withReader(name, action)
+        : action(provider));
     } finally {
       provider.doc.destroy();
     }
   }
 
-  /** Returns what a fresh reader has, after it has applied the `updates` of each document's name. */
+  /**
+   * Returns what a fresh reader has, after it has applied the `updates` of each document's name. Each
+   * text ends with the names of its subdocuments, in brackets.
+   */
   private async readTexts(
     updates: (readonly [string, number[]])[] = [],
   ): Promise<Texts> {
@@ -179,7 +195,8 @@ export class EditingSession {
           .forEach(([, update]) =>
             Y.applyUpdate(copy, Uint8Array.from(update)),
           );
-        return [name, copy.getText().toJSON()] as const;
+        const guids = [...copy.getSubdocGuids()].map((guid) => `[${guid}]`);
+        return [name, copy.getText().toJSON() + guids.join("")] as const;
       });
     return Object.fromEntries(await Promise.all(this.names.map(readText)));
   }
@@ -208,6 +225,19 @@ export class EditingSession {
       "edits of the previous cluster",
     ).toEqual([]);
     for (const [index, { saveState, texts }] of states.entries()) {
+      const shown = Object.entries(texts).flatMap(([name, text]) => [
+        `[${name}]`,
+        ...listMarkers(text),
+      ]);
+      expect(
+        this.wrongInsertions.filter(
+          (insertion) =>
+            saveState === "saved" &&
+            shown.includes(insertion) &&
+            !Object.values(stored).some((text) => text.includes(insertion)),
+        ),
+        "a saved tab's insertions of a snapshot that a fresh reader lacks",
+      ).toEqual([]);
       const removed = model
         .listEdits("removed")
         .filter(

@@ -12,13 +12,14 @@ import {
   BASIC_STEPS,
   OPTIONAL_STEPS,
   recreateCluster,
+  storeWrongSnapshot,
   trimTooFar,
   type Step,
 } from "./steps.js";
 import { SwitchedNetwork } from "./switched-network.js";
 
-/** Each of the default seeds finds another bug of release 0.3.0. See journal/yjs-save-invariant.md. */
-const SEEDS = (process.env.GEMLOG_YJS_SEEDS ?? "7,10,13,14,17,25")
+/** Each of the default seeds has found another bug. See journal/yjs-save-invariant.md. */
+const SEEDS = (process.env.GEMLOG_YJS_SEEDS ?? "7,10,13,14,17,25,105")
   .split(",")
   .flatMap((range) => {
     const [first, last = first] = range.split("-").map(Number);
@@ -28,6 +29,8 @@ const SEEDS = (process.env.GEMLOG_YJS_SEEDS ?? "7,10,13,14,17,25")
     );
   });
 const STEP_COUNT = 40;
+/** Lower seeds keep the steps with which they fail on release 0.3.0. */
+const FIRST_WRONG_SNAPSHOT_SEED = 100;
 
 let browser: ClientBrowser;
 let clusters: Cluster[] = [];
@@ -64,10 +67,13 @@ async function describeDeployment(cluster: Cluster): Promise<Deployment> {
   return { cluster, url: httpUrl, tokens: { ada, bob, backend } };
 }
 
-function drawSteps(random: prng.PRNG): [string, Step][] {
+function drawSteps(random: prng.PRNG, seed: number): [string, Step][] {
   const optional = Object.entries(OPTIONAL_STEPS).filter(() =>
     prng.bool(random),
   );
+  if (seed >= FIRST_WRONG_SNAPSHOT_SEED) {
+    optional.push(["storeWrongSnapshot", [2, storeWrongSnapshot]]);
+  }
   const choices = [...Object.entries(BASIC_STEPS), ...optional].flatMap(
     ([name, [weight, step]]) =>
       Array<[string, Step]>(Math.round(10 * weight)).fill([name, step]),
@@ -97,7 +103,7 @@ test.each(SEEDS)(
     );
     session.useDeployment(deployments[0]);
     onTestFinished(() => session.close());
-    const steps = drawSteps(random);
+    const steps = drawSteps(random, seed);
     for (let count = prng.int31(random, 1, 2); count > 0; count--) {
       await session.addTab();
     }

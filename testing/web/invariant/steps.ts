@@ -3,6 +3,7 @@
 import * as prng from "lib0/prng";
 import { expect } from "vitest";
 import * as Y from "yjs";
+import { encodeState } from "../../../client/browser/src/yjs/snapshot-format.js";
 import { pollValue } from "../client-fixtures.js";
 import { EditModel, listMarkers, listMissing } from "./edit-model.js";
 import type { Deployment, EditingSession, Tab } from "./editing-session.js";
@@ -123,6 +124,50 @@ function compactDocument(
   });
 }
 
+/** A tab opens from it, and has not checked it when the invariant's reader replaces it. */
+export async function storeWrongSnapshot(
+  session: EditingSession,
+): Promise<void> {
+  const { random, names, backend, prefix, wrongInsertions } = session;
+  const name = prng.oneOf(random, names);
+  const kind = prng.oneOf(random, ["insertion", "deletion", "subdocument"]);
+  await session.settleTabs();
+  await session.unloadTabs();
+  await editRemotely(session, name); // A snapshot needs a new position.
+  const doc = new Y.Doc();
+  await session.withReader(name, (provider) =>
+    Y.applyUpdate(doc, Y.encodeStateAsUpdate(provider.doc)),
+  );
+  const text = doc.getText();
+  const id = `wrong-${session.createId()}`;
+  if (kind === "deletion") {
+    text.delete(0, listMarkers(text.toJSON())[0]!.length);
+  } else if (kind === "subdocument" && name === "root") {
+    doc.getMap("pages").set(id, new Y.Doc({ guid: id }));
+    names.push(id);
+    wrongInsertions.push(`[${id}]`);
+  } else {
+    text.insert(text.length, `<${id}>`);
+    wrongInsertions.push(`<${id}>`);
+  }
+  await backend.putSnapshot(
+    prefix + name,
+    await backend.getLastEntryNumber(prefix + name),
+    await encodeState({
+      update: Y.encodeStateAsUpdateV2(doc),
+      hasDeletedContent: false,
+    }),
+  );
+  for (const tab of session.tabs) {
+    await session.reloadTab(tab, prng.oneOf(random, [0, 1000, 3000]));
+    await pollValue(() => session.getState(tab)).toMatchObject({
+      isSynced: true,
+    });
+  }
+  await session.checkInvariant();
+  await editText(session, /* leaves= */ prng.bool(random));
+}
+
 async function clearStorage(session: EditingSession): Promise<void> {
   const { model, tabs, browser } = session;
   const states = await Promise.all(tabs.map((tab) => session.getState(tab)));
@@ -231,9 +276,7 @@ async function saveLargeBacklog(session: EditingSession): Promise<void> {
   ).toBe(true);
   await session.reloadTab(tab);
   session.network.setMode("online");
-  await pollValue(() => session.getState(tab)).toMatchObject({
-    saveState: "saved",
-  });
+  await session.waitUntilSaved(tab);
   await session.withReader("root", (provider) => {
     expect(provider.doc.getMap("images").size).toBe(1011);
     provider.doc.getMap("images").clear();

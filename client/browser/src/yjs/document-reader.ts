@@ -102,10 +102,16 @@ export class DocumentReader {
 }
 
 /** Reads the log up to its current end, from a trusted start. */
-export async function readTrustedContent(context: Context): Promise<ReadStart> {
+export async function readTrustedContent(
+  context: Context,
+  onPage?: () => void,
+): Promise<ReadStart> {
   let result: ReadStart | undefined;
   const reader = new DocumentReader(context, /* trustedOnly= */ true, readLog);
-  const error = await reader.readDocument((start) => () => (result = start));
+  const error = await reader.readDocument((start) => () => {
+    result = start;
+    onPage?.();
+  });
   if (error) {
     throw error;
   }
@@ -132,7 +138,7 @@ export function createUnprovedSurplusError(
 ): Error {
   return new RejectedError(
     "incomplete",
-    `${entryNumber === undefined ? "an earlier snapshot" : `the snapshot at entryNumber=${entryNumber}`} of log=${log} has content that its lowest snapshot and its entries lack`,
+    `${entryNumber === undefined ? "a snapshot" : `the snapshot at entryNumber=${entryNumber}`} of log=${log} has content that its lowest snapshot and its entries lack`,
   );
 }
 

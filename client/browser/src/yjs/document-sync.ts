@@ -10,6 +10,7 @@ import {
   lacksContent,
 } from "./document-reader.js";
 import {
+  hasUncheckedSnapshot,
   MissingContentError,
   RestartError,
   type ReadStart,
@@ -65,17 +66,25 @@ export class DocumentSync {
     return this.read?.sender !== undefined;
   }
 
-  /** Whether the document is loaded from an editor's snapshot that is yet to be checked. */
-  hasUncheckedSnapshot(): boolean {
-    const start = this.read?.start;
-    return start?.trust === "unchecked" && start.snapshot !== undefined;
+  /** Whether the document may have content from an editor's snapshot that is in no entry. */
+  hasUnprovedContent(): boolean {
+    const { read, context } = this;
+    const unverified = getUnverifiedContent(context.binding);
+    return read?.sender
+      ? hasUncheckedSnapshot(read.start) ||
+          read.check.isVerifying ||
+          unverified.getError() !== undefined
+      : !unverified.isEmpty();
   }
 
   getError(): Error | undefined {
+    const { read, context } = this;
     return (
       this.readError ??
-      this.read?.sender?.error ??
-      (this.read?.sender && lacksContent(this.read.start)
+      read?.sender?.error ??
+      read?.check.error ??
+      getUnverifiedContent(context.binding).getError() ??
+      (read?.sender && lacksContent(read.start)
         ? this.getGapError()
         : undefined)
     );
@@ -100,6 +109,12 @@ export class DocumentSync {
     const { version } = this.context.progress;
     this.queue.updates.push({ update, version, isAtomic });
     this.read?.sender?.scheduleSend();
+    this.read?.check.recordChange();
+  }
+
+  /** Follows a change that has no update. The load compares the document in any case. */
+  scheduleComparison(): void {
+    this.read?.sender?.scheduleComparison();
   }
 
   listQueuedUpdates(): QueuedUpdate[] {
@@ -216,10 +231,16 @@ export class DocumentSync {
   ): LogRead {
     const { snapshot } = start;
     const publisher = new SnapshotPublisher(context, start);
-    const check = new StartCheck(context, start, (error) =>
-      controller.abort(error),
+    const check = new StartCheck(
+      context,
+      start,
+      (error) => controller.abort(error),
+      () => {
+        read.sender?.recordSave();
+        context.onStateChange();
+      },
     );
-    const read = { context, controller, start, publisher, check };
+    const read: LogRead = { context, controller, start, publisher, check };
     this.read = read;
     if (snapshot) {
       this.bindLog(snapshot);
@@ -275,7 +296,7 @@ export class DocumentSync {
     if (page.upToDate && !read.sender) {
       read.sender = new UpdateSender(
         read.context,
-        read.start.stored,
+        read.start,
         this.queue,
         (error) => read.controller.abort(error),
       );

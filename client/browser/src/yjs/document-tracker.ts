@@ -24,6 +24,9 @@ export interface FlushPass {
 interface ProviderCallbacks {
   isConnected: () => boolean;
   hasOwnChanges: () => boolean;
+  hasUnprovedContent: () => boolean;
+  /** Follows each edit of the subdocument that `item` holds, or of one of its descendants. */
+  onSubdocumentEdit: (item: Y.Item) => void;
   flushOnce: (pass: FlushPass) => Promise<void>;
   listQueuedUpdates: () => QueuedUpdate[];
   /** Runs `applyState`, whose unsaved changes are those of `queuedUpdates`. */
@@ -62,7 +65,7 @@ export class DocumentTracker {
   readonly source: RestoredSource = {};
   private parent?: DocumentTracker;
   private readonly providers = new Map<TrackedProvider, ProviderCallbacks>();
-  /** Includes every subdocument with unsaved changes or a running transaction, at any depth. */
+  /** Includes every subdocument with unsaved changes, unproved content or a running transaction, at any depth. */
   private readonly dirtyChildren = new Set<DocumentTracker>();
   /** Whether the document has a change that no former provider has saved. */
   private changed: boolean;
@@ -179,6 +182,30 @@ export class DocumentTracker {
     this.parent?.notifyAncestors();
   }
 
+  /** Must follow each edit. A reader finds it only through the insertions of this document and its ancestors. */
+  recordEdit(): void {
+    const { parent, doc } = this;
+    if (parent && doc._item) {
+      parent.providers.forEach(({ onSubdocumentEdit }) =>
+        onSubdocumentEdit(doc._item!),
+      );
+      parent.recordEdit();
+    }
+  }
+
+  /** Whether this document or a descendant may have content from a snapshot that is in no entry. */
+  private hasUnprovedContent(): boolean {
+    const [callbacks] = this.providers.values();
+    return (
+      callbacks?.hasUnprovedContent() === true || this.hasUnprovedSubdocuments()
+    );
+  }
+
+  hasUnprovedSubdocuments(): boolean {
+    return !this.iterateChildren((child) => child.hasUnprovedContent()).next()
+      .done;
+  }
+
   hasUnsavedSubdocuments(): boolean {
     return (
       this.listRemovedDocuments().length > 0 ||
@@ -188,7 +215,9 @@ export class DocumentTracker {
 
   /** Returns why the changes of a subdocument are not being saved. */
   findSubdocumentError(): Error | undefined {
-    for (const child of this.iterateUnsavedChildren()) {
+    for (const child of this.iterateChildren(
+      (child) => child.hasUnsavedChanges() || child.hasUnprovedContent(),
+    )) {
       const error = child.findError();
       if (error) {
         return error;
@@ -353,13 +382,25 @@ export class DocumentTracker {
     retained.removedDocument?.recordReturn();
   }
 
-  private *iterateUnsavedChildren(): Generator<DocumentTracker> {
+  private iterateUnsavedChildren(): Generator<DocumentTracker> {
+    return this.iterateChildren((child) => child.hasUnsavedChanges());
+  }
+
+  /** `predicate` must be false for a child without unsaved changes and unproved content. */
+  private *iterateChildren(
+    predicate: (child: DocumentTracker) => boolean,
+  ): Generator<DocumentTracker> {
     for (const child of this.dirtyChildren) {
       if (!this.doc.subdocs.has(child.doc)) {
         this.dirtyChildren.delete(child);
-      } else if (child.hasUnsavedChanges()) {
+      } else if (predicate(child)) {
         yield child;
-      } else if (!child.transaction && child.dirtyChildren.size === 0) {
+      } else if (
+        !child.transaction &&
+        child.dirtyChildren.size === 0 &&
+        !child.hasUnprovedContent() &&
+        !child.hasUnsavedChanges()
+      ) {
         this.dirtyChildren.delete(child);
       }
     }

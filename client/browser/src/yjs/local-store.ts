@@ -42,7 +42,8 @@ export interface LocalStoreContext
       | "onBind"
     > {
   hasUnsavedSubdocuments: () => boolean;
-  hasUncheckedSnapshot: () => boolean;
+  /** Reports restored edits that the document already had, but only from an unchecked snapshot. */
+  onUnverifiedEdit: () => void;
   /** Reports a restored update that the log may lack, and for which Yjs emits no event. */
   onPendingUpdate: (update: Uint8Array) => void;
 }
@@ -70,8 +71,8 @@ export class LocalStore {
   private checkpoint?: StoredChange;
   /** Whether the checkpoint and the changes lack content that the log has. */
   private isCheckpointStale = false;
-  /** Set while a restored record is kept. It is `unchecked` if only an editor's snapshot may have its edits. */
-  private restoredRecordState?: "restored" | "unchecked";
+  /** The revision of the unverified content that the checkpoint has. */
+  private checkpointRevision?: number;
   private checkpointTimer?: ReturnType<typeof setTimeout>;
   /** As of the latest event. Yjs destroys a document's subdocuments before it. */
   private hasUnsavedSubdocuments = false;
@@ -255,31 +256,15 @@ export class LocalStore {
     }
     if (!isLoaded()) {
       progress.recordChange(); // Only the load tells whether the log has it.
-    } else if (
-      isPending ||
-      (wasUnverified && !this.context.hasUncheckedSnapshot())
-    ) {
+    } else if (isPending) {
       onPendingUpdate(update);
+    } else if (wasUnverified) {
+      this.context.onUnverifiedEdit();
     }
-    this.restoredRecordState ??= "restored";
     this.changes.push({ ...record, version: progress.version });
   }
 
-  /** A snapshot does not prove a restored record saved, until its check has ended. */
-  private awaitsSnapshotCheck(): boolean {
-    const { progress, isLoaded, hasUncheckedSnapshot } = this.context;
-    if (this.restoredRecordState && hasUncheckedSnapshot()) {
-      this.restoredRecordState = "unchecked";
-    } else if (isLoaded() && !progress.hasUnsavedChanges()) {
-      this.restoredRecordState = undefined;
-    }
-    return this.restoredRecordState === "unchecked";
-  }
-
   private removeSavedChanges(): void {
-    if (this.awaitsSnapshotCheck()) {
-      return;
-    }
     const { doc, log, progress, onError } = this.context;
     const index = this.changes.findIndex(
       ({ version }) => version > progress.getSavedVersion(),
@@ -312,8 +297,22 @@ export class LocalStore {
   /** The site's data was cleared, or another tab has discarded or replaced the records. */
   private readonly handleLoss = (): void => this.writeCheckpoint();
 
+  /** An unsaved edit may depend on unverified content, of which the server can drop the only copy. */
+  private lacksUnverifiedContent(): boolean {
+    const { binding, progress } = this.context;
+    const unverified = getUnverifiedContent(binding);
+    return (
+      progress.hasUnsavedChanges() &&
+      !unverified.isEmpty() &&
+      (!this.checkpoint || this.checkpointRevision !== unverified.revision)
+    );
+  }
+
   private scheduleCheckpoint(): void {
-    if (this.changes.length >= MAX_UPDATE_COUNT) {
+    if (
+      this.changes.length >= MAX_UPDATE_COUNT ||
+      this.lacksUnverifiedContent()
+    ) {
       this.writeCheckpoint();
     } else if (this.context.client.getStatus().state === "offline") {
       this.ensureCheckpoint();
@@ -347,6 +346,9 @@ export class LocalStore {
       Y.encodeStateAsUpdate(this.context.doc),
     );
     this.isCheckpointStale = false;
+    this.checkpointRevision = getUnverifiedContent(
+      this.context.binding,
+    ).revision;
     this.writer.addChange(this.checkpoint);
   }
 

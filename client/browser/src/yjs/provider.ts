@@ -23,6 +23,7 @@ import type {
   ProviderOptions,
   SaveState,
 } from "./types.js";
+import { getUnverifiedContent } from "./unverified-content.js";
 
 const DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 128 << 10;
 
@@ -94,6 +95,12 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     this.tracker.addProvider(this, this.getDestination(), {
       isConnected: () => this.connection !== undefined,
       hasOwnChanges: () => this.hasOwnChanges(),
+      hasUnprovedContent: () => this.hasUnprovedContent(),
+      onSubdocumentEdit: (item) => {
+        if (getUnverifiedContent(this.binding).removeInsertion(item)) {
+          this.recordUnverifiedEdit();
+        }
+      },
       flushOnce: (pass) => this.flushOnce(pass),
       listQueuedUpdates: () => this.connection?.sync.listQueuedUpdates() ?? [],
       inheritUpdates: (updates, applyState) =>
@@ -104,6 +111,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     });
     if (doc.store.clients.size > 0) {
       this.progress.recordChange();
+      this.tracker.recordEdit();
       this.store?.addUpdate(Y.encodeStateAsUpdate(doc));
     }
     doc.on("beforeTransaction", this.handleTransactionStart);
@@ -138,8 +146,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       onStateChange: () => this.scheduleEvents(),
       onError: (error) => this.emitError(error),
       isLoaded: () => this.isLoaded(),
-      hasUncheckedSnapshot: () =>
-        this.connection?.sync.hasUncheckedSnapshot() ?? false,
+      onUnverifiedEdit: () => this.recordUnverifiedEdit(),
       hasUnsavedSubdocuments: () => this.tracker.hasUnsavedSubdocuments(),
       onPendingUpdate: (update) => this.handleUpdate(update, this.store),
       onBind: () => {
@@ -182,7 +189,15 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     if (!this.synced || this.error) {
       return "offline";
     }
-    return this.hasUnsavedChanges ? "saving" : "saved";
+    return this.hasUnsavedChanges ||
+      this.hasUnprovedContent() ||
+      this.tracker.hasUnprovedSubdocuments()
+      ? "saving"
+      : "saved";
+  }
+
+  private hasUnprovedContent(): boolean {
+    return this.connection?.sync.hasUnprovedContent() ?? false;
   }
 
   /** Whether an edit may be unsaved: of the document, of a subdocument, or of an earlier page in IndexedDB. */
@@ -395,6 +410,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     transaction?: Y.Transaction,
   ): void => {
     this.progress.recordChange();
+    this.tracker.recordEdit();
     this.connection?.sync.addUpdate(
       update,
       /* isAtomic= */ transaction?.local ?? false,
@@ -404,6 +420,14 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     }
     this.scheduleEvents();
   };
+
+  /** Follows the removal of content from the unverified content, since the log must have it. */
+  private recordUnverifiedEdit(): void {
+    this.progress.recordChange();
+    this.tracker.recordEdit();
+    this.connection?.sync.scheduleComparison();
+    this.scheduleEvents();
+  }
 
   private hasOwnChanges(): boolean {
     return this.inTransaction || this.progress.hasUnsavedChanges();
@@ -429,12 +453,16 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     this.disconnect();
   }
 
-  /** A load advances with each page, and a save only with an acknowledgment. */
+  /** A load or the check of a snapshot advances with each page, and a save only with an acknowledgment. */
   private getProgressMark(): number | undefined {
     if (!this.connection || this.status === "disconnected") {
       return undefined;
     }
-    if (!this.isLoaded()) {
+    if (
+      !this.isLoaded() ||
+      (this.hasUnprovedContent() &&
+        !getUnverifiedContent(this.binding).getError())
+    ) {
       return -1 - this.syncEventCount;
     }
     return this.progress.hasUnsavedChanges()

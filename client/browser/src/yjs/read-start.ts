@@ -25,6 +25,11 @@ export interface ReadStart {
   missingContentError?: Error;
 }
 
+/** Whether `stored` may have content that is in no entry, and that the next snapshot lacks. */
+export function hasUncheckedSnapshot({ trust, snapshot }: ReadStart): boolean {
+  return trust === "unchecked" && snapshot !== undefined;
+}
+
 /** Ends an attempt that a concurrent change of the log, or its first page, has made obsolete. */
 export class RestartError extends Error {}
 

@@ -6,6 +6,7 @@ import { lacksContent, listUnnamedSnapshots } from "./document-reader.js";
 import type { ReadStart } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
 import type { StoredDocument } from "./stored-document.js";
+import { getUnverifiedContent } from "./unverified-content.js";
 
 /** Opening takes time per update, so the default threshold allows about 300. */
 const UPDATE_COST_BYTES = 400;
@@ -76,8 +77,21 @@ export class SnapshotPublisher {
     );
   }
 
+  /** Beside an unproved start, the latest snapshot may be the last copy of what the entries lack. */
+  private mayReplaceLastCopy(): boolean {
+    return (
+      (this.start.trust === "base" || this.start.trust === "unknown") &&
+      !getUnverifiedContent(this.context.binding).isEmpty()
+    );
+  }
+
   private async runIfDue(action: () => Promise<void>): Promise<void> {
-    if (this.running || !this.isDue() || lacksContent(this.start)) {
+    if (
+      this.running ||
+      !this.isDue() ||
+      lacksContent(this.start) ||
+      this.mayReplaceLastCopy()
+    ) {
       return;
     }
     this.running = true;

@@ -1,10 +1,9 @@
 import * as Y from "yjs";
-import { RejectedError } from "../errors.js";
+import { RejectedError, toError } from "../errors.js";
 import { sleep } from "../timing.js";
 import {
   includesContent,
   includesRanges,
-  subtractContent,
   subtractRanges,
   type ContentRanges,
 } from "./content-ranges.js";
@@ -27,9 +26,11 @@ import {
  * stands for. Anyone with `append` can store any snapshot. See journal/yjs-whole-documents.md.
  */
 export class StartCheck {
-  private started = false;
+  /** Why the latest attempt failed, until the next one has read a page. */
+  error?: Error;
   /** Whether a task compares the unverified content with the log. */
-  private verifying = false;
+  isVerifying = false;
+  private started = false;
   private onPage?: () => void;
 
   /** `onRestart` must stop the read, and load the document again from a trusted start. */
@@ -37,6 +38,7 @@ export class StartCheck {
     private readonly context: Context,
     private readonly start: ReadStart,
     private readonly onRestart: (error: RestartError) => void,
+    private readonly onPass: () => void,
   ) {}
 
   /** Follows each page once the document is loaded. */
@@ -46,7 +48,6 @@ export class StartCheck {
       if (!this.started && trust === "unchecked") {
         void this.checkRepeatedly();
       } else if (!this.started || trust === "proved") {
-        // A record from IndexedDB may add unverified content at any time.
         void this.verifyContent(/* isProof= */ trust === "proved");
       }
       this.started = true;
@@ -54,36 +55,49 @@ export class StartCheck {
     this.onPage?.();
   }
 
+  /** Follows each change that the log lacks. A record from IndexedDB may add unverified content. */
+  recordChange(): void {
+    if (this.started && this.start.trust === "proved") {
+      void this.verifyContent(/* isProof= */ true);
+    }
+  }
+
   private get unverified(): UnverifiedContent {
     return getUnverifiedContent(this.context.binding);
   }
 
-  /** Yjs cannot undo the changes of a snapshot that has been replaced since. The unsaved edits go first. */
+  /** Yjs cannot undo the changes of a wrong snapshot. The unsaved edits go first, since they may need some. */
   private async verifyContent(isProof: boolean): Promise<void> {
-    const { log, signal, onError, onFinalError } = this.context;
-    if (this.verifying || !this.hasUnverifiedContent()) {
+    const { log, signal, onError, onStateChange } = this.context;
+    const { unverified } = this;
+    const entryNumber = unverified.wrongSnapshotEntryNumber;
+    if (
+      this.isVerifying ||
+      !this.hasUnverifiedContent() ||
+      (unverified.getError() && entryNumber === undefined)
+    ) {
       return;
     }
-    this.verifying = true;
+    this.isVerifying = true;
     await this.waitForOwnEntries();
-    const entryNumber = this.unverified.wrongSnapshotEntryNumber;
-    this.unverified.wrongSnapshotEntryNumber = undefined;
+    if (signal.aborted) {
+      return;
+    }
+    unverified.wrongSnapshotEntryNumber = undefined;
     if (entryNumber !== undefined && this.hasUnverifiedContent()) {
       await this.replaceSnapshot(entryNumber);
-      await this.waitForOwnEntries();
     }
-    this.verifying = false;
-    if (!signal.aborted && this.hasUnverifiedContent()) {
+    this.isVerifying = false;
+    if (this.hasUnverifiedContent()) {
       if (isProof || entryNumber !== undefined) {
-        onFinalError(
-          createWrongSnapshotError(
-            `${entryNumber === undefined ? "an earlier snapshot" : `the snapshot at entryNumber=${entryNumber}`} of log=${log}`,
-          ),
-        );
+        unverified.recordError(createWrongSnapshotError(log, entryNumber));
       } else {
-        onError(createUnprovedSurplusError(log));
+        const error = createUnprovedSurplusError(log);
+        unverified.recordError(error);
+        onError(error);
       }
     }
+    onStateChange();
   }
 
   /** Takes time in proportion to the document's size, if it has any. */
@@ -94,19 +108,15 @@ export class StartCheck {
     return !this.unverified.isEmpty();
   }
 
-  /** Waits until the document's edits are saved, and its read has reached the log's end after that. */
+  /** Waits until the edits so far are saved, and the read has reached the log's end after that. */
   private async waitForOwnEntries(): Promise<void> {
     const { client, log, binding, progress, signal } = this.context;
     while (!signal.aborted) {
       try {
         await progress.waitUntilSaved();
-        const { version } = progress;
-        await this.waitForEntry(
+        return await this.waitForEntry(
           await client.getLastEntryNumber(log, { ...binding, signal }),
         );
-        if (version === progress.version && !progress.hasUnsavedChanges()) {
-          return;
-        }
       } catch {
         await sleep(RETRY_DELAY_MILLIS, signal);
       }
@@ -125,55 +135,43 @@ export class StartCheck {
     while (!signal.aborted) {
       try {
         return await this.compareWithEntries();
-      } catch {
-        await sleep(RETRY_DELAY_MILLIS, signal); // The document's own read reports a lasting error.
+      } catch (error) {
+        this.recordProgress(toError(error));
+        await sleep(RETRY_DELAY_MILLIS, signal);
       }
     }
+  }
+
+  private recordProgress(error?: Error): void {
+    this.error = error;
+    this.context.onStateChange();
   }
 
   private async compareWithEntries(): Promise<void> {
     const { context, start } = this;
     const { stored } = start;
     const ranges = stored.getRanges();
-    const trusted = await readTrustedContent({
-      ...context,
-      onError: () => undefined,
-    });
+    const trusted = await readTrustedContent(
+      { ...context, onError: () => undefined },
+      () => this.recordProgress(),
+    );
     await this.waitForEntry(trusted.stored.nextEntryNumber - 1);
     context.signal.throwIfAborted();
     const trustedRanges = trusted.stored.getRanges();
     this.unverified.removeRanges(trustedRanges);
     const hasMore =
       !trusted.stored.formatError && !includesContent(trustedRanges, ranges);
-    const hasSurplus =
-      hasMore && isSurplusProved(trusted, trustedRanges, ranges);
-    if (hasMore && !hasSurplus) {
-      context.onError(
-        createUnprovedSurplusError(context.log, start.snapshot?.entryNumber),
-      );
-    }
-    const hasUnsavedEdits =
-      hasMore &&
-      !includesContent(
-        trustedRanges,
-        subtractContent(ranges, this.unverified.ranges),
-      );
-    if (
-      hasSurplus ||
-      hasUnsavedEdits ||
-      !includesContent(stored.getRanges(), trustedRanges)
-    ) {
+    if (hasMore || !includesContent(stored.getRanges(), trustedRanges)) {
       // Only the sender of a trusted read appends the edits in the surplus, and what edits depend on.
-      this.unverified.wrongSnapshotEntryNumber = hasSurplus
-        ? start.snapshot?.entryNumber
-        : undefined;
+      this.unverified.wrongSnapshotEntryNumber =
+        hasMore && isSurplusProved(trusted, trustedRanges, ranges)
+          ? start.snapshot?.entryNumber
+          : undefined;
       this.onRestart(new RestartError());
     } else {
       start.trust = trusted.trust;
-      context.onStateChange();
-      if (!hasMore) {
-        await this.verifyContent(/* isProof= */ true);
-      }
+      this.onPass();
+      await this.verifyContent(/* isProof= */ true);
     }
   }
 
@@ -195,10 +193,10 @@ export class StartCheck {
   }
 }
 
-function createWrongSnapshotError(description: string): Error {
+function createWrongSnapshotError(log: string, entryNumber?: number): Error {
   return new RejectedError(
     "wrong-snapshot",
-    `${description} has changes that are in no entry: open the document again, in a new Y.Doc`,
+    `${entryNumber === undefined ? "an earlier snapshot" : `the snapshot at entryNumber=${entryNumber}`} of log=${log} has changes that are in no entry: open the document again, in a new Y.Doc`,
   );
 }
 

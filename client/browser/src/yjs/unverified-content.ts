@@ -38,6 +38,19 @@ export class UnverifiedContent {
 
   /** The unsaved restored updates with content that the document lacks. They must be appended first. */
   collectedUpdates: Uint8Array[] = [];
+  /** Increases when a checkpoint's content or `unverifiedContent` becomes outdated. */
+  revision = 0;
+  private error?: Error;
+
+  /** Returns the error of {@link recordError}, unless the log has received all of the content since. */
+  getError(): Error | undefined {
+    return this.isEmpty() ? undefined : this.error;
+  }
+
+  /** Records that a trusted read lacks the content. */
+  recordError(error: Error): void {
+    this.error = error;
+  }
 
   isEmpty(): boolean {
     const { insertions, deletions } = this.ranges;
@@ -47,6 +60,8 @@ export class UnverifiedContent {
   /** Must precede the application of `ranges` to `doc`, whose earlier changes may be unsaved edits. */
   addRanges(ranges: ContentRanges, doc: Y.Doc): void {
     const added = subtractContent(ranges, getContentRanges(doc));
+    this.error = this.getError();
+    this.revision++;
     this.ranges = {
       insertions: Y.mergeDeleteSets([this.ranges.insertions, added.insertions]),
       deletions: Y.mergeDeleteSets([this.ranges.deletions, added.deletions]),
@@ -110,6 +125,18 @@ export class UnverifiedContent {
 
   removeRanges(verified: ContentRanges): void {
     this.ranges = subtractContent(this.ranges, verified);
+  }
+
+  /** Makes the insertion of `item` count as an edit. Returns whether it was unverified. */
+  removeInsertion({ id }: Y.Item): boolean {
+    if (!Y.isDeleted(this.ranges.insertions, id)) {
+      return false;
+    }
+    const removed = createEmptyContent();
+    addRange(removed.insertions, id.client, id.clock, 1);
+    this.removeRanges(removed);
+    this.revision++;
+    return true;
   }
 
   /** Removes the changes of `update` beyond `unverified`, which may be unsaved edits. Returns whether it had any. */

@@ -7,6 +7,7 @@ import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { omitDeletedContent } from "./deleted-content.js";
 import { tryAdvanceBase } from "./document-reader.js";
 import { encodeEntry } from "./entry-format.js";
+import { hasUncheckedSnapshot, type ReadStart } from "./read-start.js";
 import { splitUpdate } from "./split-update.js";
 import type { StoredDocument } from "./stored-document.js";
 import { getUnverifiedContent, omitContent } from "./unverified-content.js";
@@ -28,19 +29,43 @@ export class UpdateSender {
   private running = false;
   private hasAppended = false;
   private prependedCount = 0;
+  private needsComparison = false;
+  /** The changes through this version are in `stored`, or are appended. */
+  private appendedVersion = 0;
   /** The appended entries that `stored` may not have received yet. */
   private acknowledgedEntries: Entry[] = [];
 
   /** `onGap` must stop the sender, because the log is deleted, or has lost entries of `stored`. */
   constructor(
     private readonly context: Context,
-    private readonly stored: StoredDocument,
+    private readonly start: ReadStart,
     private readonly queue: UpdateQueue,
     private readonly onGap: (error: Error) => void,
   ) {
     this.adoptDependencies();
     queue.updates = this.compareDocuments();
     this.scheduleSend(); // A snapshot that the load has made due is queued first.
+  }
+
+  private get stored(): StoredDocument {
+    return this.start.stored;
+  }
+
+  /**
+   * An unchecked snapshot may be the only copy of a change, or of what it depends on, so nothing is saved
+   * before its check has passed. See journal/yjs-save-before-the-snapshot-check.md.
+   */
+  recordSave(version = 0): void {
+    this.appendedVersion = Math.max(this.appendedVersion, version);
+    if (!hasUncheckedSnapshot(this.start)) {
+      this.context.progress.recordSave(this.appendedVersion);
+    }
+  }
+
+  /** Follows a change that has no update. */
+  scheduleComparison(): void {
+    this.needsComparison = true;
+    this.scheduleSend();
   }
 
   scheduleSend(): void {
@@ -65,7 +90,11 @@ export class UpdateSender {
   private async sendUpdates(): Promise<void> {
     this.running = true;
     while (!this.context.signal.aborted) {
-      if (this.adoptDependencies() || this.isContentRefused()) {
+      if (
+        this.adoptDependencies() ||
+        this.needsComparison ||
+        this.isContentRefused()
+      ) {
         // A comparison omits oversized content once the user has deleted it.
         this.queue.updates = this.compareDocuments();
       }
@@ -98,10 +127,11 @@ export class UpdateSender {
 
   private compareDocuments(): QueuedUpdate[] {
     this.prependedCount = 0;
+    this.needsComparison = false;
     const { doc, progress } = this.context;
     const update = this.stored.findMissingUpdate(doc, this.getOmittedRanges());
     if (!update) {
-      progress.recordSave(progress.version);
+      this.recordSave(progress.version);
       return [];
     }
     progress.recordChange();
@@ -186,7 +216,7 @@ export class UpdateSender {
       signal.throwIfAborted();
       this.hasAppended = true;
       queue.splice(0, updates.length);
-      progress.recordSave(version);
+      this.recordSave(version);
       this.error = undefined;
       onStateChange();
     } catch (error) {
@@ -198,7 +228,7 @@ export class UpdateSender {
         this.stored.hasDocument(this.context.doc, this.getOmittedRanges())
       ) {
         queue.length = 0;
-        progress.recordSave(progress.version);
+        this.recordSave(progress.version);
         return;
       }
       this.error = toError(error);
