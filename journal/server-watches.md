@@ -65,7 +65,7 @@ Two ways to shorten the move were rejected:
 - **The first 100 notices at once.** The paced notices took 75 ms on the saturated cores, and the last tab had its first page 125 ms after the first notice. Without the pace that took 157 ms, and the saves 13 ms longer, in one run each. The cores are the limit, [and the compilers took half of them](single-core-servers.md#a-failover).
 - **Idle tabs move later.** Not built: an edit in one of their rooms within 250 ms of the pause would be the longest delivery of about every fourth run, by estimate.
 
-A server that pauses while it is already suspended still causes no notice, so its viewers wait 1 s, or 30 s when idle.
+A server that pauses while it is already suspended caused no notice, and a hidden page had no second socket. [Both were fixed later](watches-without-a-verdict.md).
 
 ## A paused zone
 

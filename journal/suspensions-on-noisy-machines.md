@@ -38,4 +38,4 @@ They help in a pause, and do no measurable harm, although a few tabs a second le
 
 ## What remains
 
-Hedges did not help the slowest tabs when a whole machine paused. The likely cause is a second socket to another server of the same machine, which a tab does not avoid. That was not examined.
+Hedges did not help the slowest tabs when a whole machine paused. The likely cause is a second socket to another server of the same machine, which a tab [now avoids](watches-without-a-verdict.md).

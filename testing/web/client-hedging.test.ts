@@ -211,27 +211,35 @@ test("a viewer backs off while a server closes each second socket", async () => 
   expect(other.sockets).toHaveLength(5);
 });
 
-test("a hidden page keeps a second socket only for some minutes after a new entry", async () => {
+test("a hidden page whose log is idle for an hour watches its server", async () => {
   client.close();
-  let notifyChange = () => {};
-  const page = {
-    hidden: true,
-    addEventListener: (_: string, listener: () => void) =>
-      (notifyChange = listener),
-  };
-  vi.stubGlobal("document", page);
+  other.watches.clear();
+  vi.stubGlobal("document", { hidden: true, addEventListener() {} });
   await openClient(URLS);
-  expect(other.countOpenSockets()).toBe(0);
-  await deliverEntry();
-  await vi.advanceTimersByTimeAsync(290_000);
+  await vi.advanceTimersByTimeAsync(3_600_000);
   expect(other.countOpenSockets()).toBe(1);
-  await vi.advanceTimersByTimeAsync(11_000);
-  expect(other.countOpenSockets()).toBe(0);
-  page.hidden = false;
-  notifyChange();
-  await vi.advanceTimersByTimeAsync(2100);
-  expect(other.countOpenSockets()).toBe(1);
+  expect([...other.watches.values()]).toEqual([own.serverId]);
 });
+
+test.each([
+  { domainIds: "1112", expectedSockets: [1, 0, 0, 1] },
+  { domainIds: "1111", expectedSockets: [1, 0, 0, 1] },
+  { domainIds: "1231", expectedSockets: [1, 1, 0, 0] },
+])(
+  "the second socket prefers another zone or host among $domainIds",
+  async ({ domainIds, expectedSockets }) => {
+    client.close();
+    const urls = [...URLS, "http://third", "http://fourth"];
+    const servers = FakeServer.install(urls);
+    servers.forEach((server, index) => (server.domainId = domainIds[index]));
+    await openClient(urls);
+    await vi.advanceTimersByTimeAsync(60_000);
+    expect(servers.map((server) => server.countOpenSockets())).toEqual(
+      expectedSockets,
+    );
+    expect(servers.every(({ sockets }) => sockets.length <= 1)).toBe(true);
+  },
+);
 
 test("a viewer leaves a paused server that the cluster has removed", async () => {
   await deliverEntry();

@@ -28,6 +28,7 @@ export class FakeServer {
   running = true;
   ready = true;
   answersRequests = true;
+  domainId?: string;
 
   constructor(public serverId?: number) {}
 
@@ -93,6 +94,7 @@ export class FakeServer {
           ? socket.emitMessage(MessageKind.Hello, 0, {
               instanceId: this.instanceId,
               serverId: this.serverId?.toString(),
+              domainId: this.domainId,
             })
           : socket.onclose?.({ code: 1006 }),
       this.handshakeMillis,

@@ -20,6 +20,8 @@ export interface Hello {
   instanceId?: string;
   /** Absent if the server watches no others. */
   serverId?: string;
+  /** Equal for the servers of one zone or host. Absent before version 0.4.0. */
+  domainId?: string;
   clockMillis?: string;
 }
 
@@ -64,6 +66,7 @@ export class Connection implements MonitoredConnection {
   private lastRequestId = 0;
   private instanceId?: string;
   private serverId?: number;
+  private domainId?: string;
   /** The connection whose server this one's server watches, until it reports a suspicion. */
   private watched?: Connection;
   /** The messages received so far. */
@@ -190,11 +193,15 @@ export class Connection implements MonitoredConnection {
     return this.instanceId === other.instanceId;
   }
 
+  sharesDomainWith(other: Connection): boolean {
+    return this.domainId !== undefined && this.domainId === other.domainId;
+  }
+
   supportsWatches(): boolean {
     return this.serverId !== undefined;
   }
 
-  /** Closes `main` if the cluster removes its server, and that is silent to this client too. */
+  /** Closes `main` if this server suspects its server, and that is silent to this client too. */
   watchServer(main: Connection): void {
     if (
       this.watched !== main &&
@@ -222,7 +229,7 @@ export class Connection implements MonitoredConnection {
       // A blocked page runs that timer before it receives the first pong, but not the second.
       this.sendPing(() => {
         if (isSilent()) {
-          main.close("the server is silent, and the cluster has removed it");
+          main.close("the server is silent, and another suspects it");
         } else if (main.isOpen()) {
           main.probeCluster?.();
         }
@@ -279,6 +286,7 @@ export class Connection implements MonitoredConnection {
       case MessageKind.Hello:
         this.instanceId = message.head?.instanceId;
         this.serverId = Number(message.head?.serverId) || undefined;
+        this.domainId = message.head?.domainId;
         this.setClockMillis(Number(message.head?.clockMillis ?? Date.now()));
         this.monitor.start();
         return this.resolveHello?.(message.head ?? {});

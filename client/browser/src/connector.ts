@@ -57,7 +57,7 @@ export class Connector {
     this.urls = shuffle(urls);
     this.home = new HomeServer(this.urls[0]!);
     this.standby = new Standby(
-      (main) => this.dialStandby(main),
+      (main, attemptIndex) => this.dialStandby(main, attemptIndex),
       lifetime.signal,
     );
     lifetime.signal.addEventListener("abort", () => {
@@ -155,10 +155,15 @@ export class Connector {
     await sleep(getFailoverDelayMillis(maxDelayMillis), dialDelay.signal);
   }
 
-  private async dialStandby(main: Connection): Promise<Connection> {
+  private async dialStandby(
+    main: Connection,
+    attemptIndex: number,
+  ): Promise<Connection> {
     const otherUrls = this.urls.filter((url) => url !== main.url);
     const connection = await dialServers(
-      otherUrls.length > 0 ? otherUrls : this.urls,
+      otherUrls.length > 0
+        ? rotateLeft(otherUrls, attemptIndex % otherUrls.length)
+        : this.urls,
       {
         timeoutMillis:
           this.firstDialTimeoutMillis + 4 * main.getRoundTripMillis(),

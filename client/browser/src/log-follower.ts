@@ -117,9 +117,6 @@ export class LogFollower {
       if (hasEntries) {
         this.connection.recordActivity();
       }
-      if (hasEntries && this.upToDate) {
-        standby.recordDelivery();
-      }
     }
     const flagsChanged =
       page.upToDate !== this.upToDate || page.closed !== this.logClosed;

@@ -1,9 +1,9 @@
 import type { Connection } from "./connection.js";
 import { addAbortListener, getFailoverDelayMillis } from "./timing.js";
 
-/** How long a write, or an entry for a hidden page, keeps the standby connection open. */
+/** How long a write keeps the standby connection open. */
 const STANDBY_TIMEOUT_MILLIS = 300_000;
-/** A balancer may lead several attempts to the server in use. */
+/** A balancer may lead several attempts to the server in use, or to its zone or host. */
 const ATTEMPTS_PER_ROUND = 3;
 /** All clients of a failed server would otherwise connect at once. */
 const MAX_REOPEN_DELAY_MILLIS = 2000;
@@ -13,7 +13,10 @@ const MAX_ROUND_INTERVAL_MILLIS = 300_000;
 const MIN_STABLE_MILLIS = 30_000;
 
 /** Returns a new connection, preferably to another server than that of `main`, or throws. */
-export type StandbyDialer = (main: Connection) => Promise<Connection>;
+export type StandbyDialer = (
+  main: Connection,
+  attemptIndex: number,
+) => Promise<Connection>;
 
 /**
  * The second connection of a client that writes or follows a log. It leads to another server, which
@@ -35,11 +38,6 @@ export class Standby {
     private readonly dial: StandbyDialer,
     private readonly lifetime: AbortSignal,
   ) {
-    globalThis.document?.addEventListener(
-      "visibilitychange",
-      () => this.scheduleRound(),
-      { signal: lifetime },
-    );
     addAbortListener(lifetime, () => {
       clearTimeout(this.roundTimer);
       this.closeConnection();
@@ -56,11 +54,6 @@ export class Standby {
   addFollower(signal: AbortSignal): void {
     this.followerCount++;
     addAbortListener(signal, () => this.followerCount--);
-    this.scheduleRound();
-  }
-
-  recordDelivery(): void {
-    this.usedMillis = performance.now();
     this.scheduleRound();
   }
 
@@ -98,17 +91,6 @@ export class Standby {
     await this.round;
   }
 
-  private isWatchNeeded(): boolean {
-    return (
-      this.followerCount > 0 &&
-      (!globalThis.document?.hidden || this.getRemainingMillis() > 0)
-    );
-  }
-
-  private getRemainingMillis(): number {
-    return this.usedMillis + STANDBY_TIMEOUT_MILLIS - performance.now();
-  }
-
   /** Only a client's first round starts at once, since the next entry may fall into a pause. */
   private scheduleRound(): void {
     const { main } = this;
@@ -118,7 +100,7 @@ export class Standby {
       this.findConnection(main) ||
       this.round ||
       this.roundTimer !== undefined ||
-      !this.isWatchNeeded()
+      this.followerCount === 0
     ) {
       return;
     }
@@ -147,14 +129,19 @@ export class Standby {
   private async runRound(main: Connection): Promise<void> {
     this.closeConnection();
     for (let count = 0; count < ATTEMPTS_PER_ROUND; count++) {
-      this.connection = await this.dial(main).catch(() => undefined);
-      if (!this.connection || this.lifetime.aborted) {
-        this.closeConnection();
+      const dialed = await this.dial(main, count).catch(() => undefined);
+      if (!dialed || this.lifetime.aborted) {
+        dialed?.close("the client is closed");
         break;
       }
-      if (this.findConnection(main)) {
-        void this.reopenWhenClosed(this.connection);
-        this.closeWhenIdle();
+      // The client may have moved meanwhile.
+      const current = this.main ?? main;
+      if (dialed.sharesServerWith(current)) {
+        dialed.close("the standby connection leads to the server in use");
+        continue;
+      }
+      this.useConnection(dialed, current);
+      if (!dialed.sharesDomainWith(current)) {
         break;
       }
     }
@@ -163,6 +150,15 @@ export class Standby {
       4 * this.roundIntervalMillis,
       MAX_ROUND_INTERVAL_MILLIS,
     );
+  }
+
+  private useConnection(connection: Connection, main: Connection): void {
+    this.connection?.closeGracefully("another standby connection is open");
+    clearTimeout(this.idleTimer);
+    this.connection = connection;
+    connection.watchServer(main);
+    void this.reopenWhenClosed(connection);
+    this.closeWhenIdle();
   }
 
   private async reopenWhenClosed(connection: Connection): Promise<void> {
@@ -175,9 +171,10 @@ export class Standby {
   }
 
   private closeWhenIdle(): void {
-    const delayMillis = this.isWatchNeeded()
-      ? STANDBY_TIMEOUT_MILLIS
-      : this.getRemainingMillis();
+    const delayMillis =
+      this.followerCount > 0
+        ? STANDBY_TIMEOUT_MILLIS
+        : this.usedMillis + STANDBY_TIMEOUT_MILLIS - performance.now();
     if (delayMillis > 0) {
       this.idleTimer = setTimeout(() => this.closeWhenIdle(), delayMillis);
     } else {

@@ -4,7 +4,6 @@ import static io.gemlog.protocol.Checks.checkArgument;
 
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.Limits;
-import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import io.gemlog.runtime.netty.NettyRuntime;
@@ -12,7 +11,6 @@ import io.gemlog.runtime.security.ClientTls;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -179,16 +177,13 @@ public final class ClientBuilder {
    * Closing the client leaves the loop running.
    */
   public GemlogClient build(EventLoop loop, Network network) {
-    return build(loop, network, delta -> {});
+    return build(loop, network, (delta, tester) -> {});
   }
 
-  /**
-   * Creates a client like {@link #build(EventLoop, Network)}. From its first request on, {@code
-   * viewListener} gets each change of the cluster's view, on the loop.
-   */
-  public GemlogClient build(EventLoop loop, Network network, Consumer<ClusterDelta> viewListener) {
+  /** Creates a gateway's client, like {@link #build(EventLoop, Network)}. */
+  public GemlogClient build(EventLoop loop, Network network, ClusterObserver observer) {
     ClientEngine engine = new ClientEngine(loop, network, toOptions(/* shedsLoad= */ true));
-    engine.viewListener = viewListener;
+    engine.observer = observer;
     engine.rulesIndexListener = rulesIndexListener;
     return new DefaultClient(engine, timeout, () -> {});
   }

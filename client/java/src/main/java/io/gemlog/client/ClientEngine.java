@@ -3,6 +3,7 @@ package io.gemlog.client;
 import io.gemlog.client.RejectedException.Reason;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.Message;
@@ -15,7 +16,7 @@ import io.gemlog.runtime.EventLoop;
 import io.gemlog.runtime.Network;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +47,7 @@ final class ClientEngine implements ServerConnection.Listener {
   final CallOrder callOrder;
 
   /** Set before the first request. */
-  Consumer<ClusterDelta> viewListener = delta -> {};
+  ClusterObserver observer = (delta, tester) -> {};
 
   /** Null unless this is a gateway's client. Set before the first request. */
   @Nullable LongConsumer rulesIndexListener;
@@ -199,11 +200,18 @@ final class ClientEngine implements ServerConnection.Listener {
     boolean bootstrapping = view.getShardCount() == 0;
     if (view.applyDelta(delta)) {
       router.handleViewChange(delta);
-      viewListener.accept(delta);
+      observer.handleViewChange(delta, this::startSilenceTest);
       if (bootstrapping && view.getShardCount() > 0) {
         follower.leaveBootstrap();
       }
     }
+  }
+
+  private BooleanSupplier startSilenceTest(int serverId) {
+    ServerInfo server = view.findServer(serverId);
+    return server == null || closeMessage != null
+        ? () -> false
+        : pool.getConnection(server.location().address()).startSilenceTest();
   }
 
   @Override

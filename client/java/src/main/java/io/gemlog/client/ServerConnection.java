@@ -20,6 +20,7 @@ import io.gemlog.runtime.PrefetchingHandler;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,7 @@ final class ServerConnection implements PrefetchingHandler {
   /** The socket's count at the latest input. */
   private long receivedBytes;
 
+  private long inputCount;
   private int silentTicks;
   private int idleTicks;
 
@@ -325,6 +327,7 @@ final class ServerConnection implements PrefetchingHandler {
 
   private void recordInput() {
     receivedBytes = socket == null ? 0 : socket.getReceivedBytes();
+    inputCount++;
     silentTicks = 0;
     unansweredTicks = -1;
   }
@@ -443,6 +446,19 @@ final class ServerConnection implements PrefetchingHandler {
       unansweredTicks = 0;
       send(new Ping());
     }
+  }
+
+  /**
+   * Sends a ping that has no timeout, or opens the connection. The result tells whether nothing has
+   * arrived since.
+   */
+  BooleanSupplier startSilenceTest() {
+    idleTicks = 0;
+    if (requestOpen()) {
+      send(new Ping());
+    }
+    long initialCount = inputCount;
+    return () -> inputCount == initialCount;
   }
 
   /** Updates {@link #getRoundTripNanos} later, unless that is recent. */

@@ -89,8 +89,7 @@ public final class HttpGateway {
               Map<String, Route> routes = new TreeMap<>(operationsRoutes);
               routes.putAll(
                   new StreamApi(
-                          createClientBuilder(settings, loop)
-                              .build(loop, loop, watches::handleViewChange),
+                          createClientBuilder(settings, loop).build(loop, loop, watches),
                           createClientBuilder(settings, loop).build(loop, loop),
                           loop,
                           settings,

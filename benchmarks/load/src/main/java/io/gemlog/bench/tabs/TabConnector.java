@@ -154,10 +154,11 @@ final class TabConnector {
     dial = new TabDial(this, servers, timeoutMillis, this::handleDialResult);
   }
 
-  void dialStandby(TabSocket main, Consumer<@Nullable TabSocket> resultHandler) {
+  void dialStandby(TabSocket main, int attemptIndex, Consumer<@Nullable TabSocket> resultHandler) {
     if (!closed) {
-      List<Endpoints.Server> others =
-          servers.stream().filter(server -> !server.equals(main.server)).toList();
+      List<Endpoints.Server> others = new ArrayList<>(servers);
+      others.remove(main.server);
+      Collections.rotate(others, -attemptIndex);
       standbyDial =
           new TabDial(
               this,

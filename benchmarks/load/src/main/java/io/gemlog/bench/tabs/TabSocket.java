@@ -85,6 +85,7 @@ final class TabSocket {
   private int lastRequestId;
   private long inputCount;
   private @Nullable String instanceId;
+  private @Nullable String domainId;
 
   /** 0 if the server watches no others. */
   private int serverId;
@@ -223,7 +224,7 @@ final class TabSocket {
             sendPing(
                 () -> {
                   if (isSilent.getAsBoolean()) {
-                    main.close("the server is silent, and the cluster has removed it");
+                    main.close("the server is silent, and another suspects it");
                   } else if (main.lossReason == null) {
                     main.clusterProbe.run();
                   }
@@ -237,6 +238,10 @@ final class TabSocket {
 
   boolean sharesServerWith(TabSocket other) {
     return Objects.equals(instanceId, other.instanceId);
+  }
+
+  boolean sharesDomainWith(TabSocket other) {
+    return domainId != null && domainId.equals(other.domainId);
   }
 
   private static Map<String, String> parseHead(ByteBuf head) {
@@ -281,6 +286,7 @@ final class TabSocket {
       case HELLO -> {
         Map<String, String> hello = parseHead(head);
         instanceId = hello.get("instanceId");
+        domainId = hello.get("domainId");
         serverId = Integer.parseInt(hello.getOrDefault("serverId", "0"));
         monitor.start();
         helloHandler.accept(this);

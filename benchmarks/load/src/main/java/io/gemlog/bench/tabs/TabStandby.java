@@ -7,10 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The second socket of a tab, like the browser client's Standby in a visible page. Owned by the
- * loop.
- */
+/** The second socket of a tab, like the browser client's Standby. Owned by the loop. */
 final class TabStandby {
   private static final int ATTEMPTS_PER_ROUND = 3;
   private static final int MAX_REOPEN_DELAY_MILLIS = 2000;
@@ -112,7 +109,7 @@ final class TabStandby {
         && connector.getMillis() >= nextRoundMillis) {
       dialing = true;
       waiters.add(continuation);
-      connector.dialStandby(main, createDialHandler(main, 1));
+      connector.dialStandby(main, 0, createDialHandler(main, 1));
     } else {
       continuation.run();
     }
@@ -120,11 +117,8 @@ final class TabStandby {
 
   private Consumer<@Nullable TabSocket> createDialHandler(TabSocket main, int attemptCount) {
     return dialed -> {
-      socket = dialed;
-      if (findSocket(main) != null) {
-        openedMillis = connector.getMillis();
-      } else if (dialed != null && attemptCount < ATTEMPTS_PER_ROUND) {
-        connector.dialStandby(main, createDialHandler(main, attemptCount + 1));
+      if (dialed != null && !acceptSocket(dialed) && attemptCount < ATTEMPTS_PER_ROUND) {
+        connector.dialStandby(main, attemptCount, createDialHandler(main, attemptCount + 1));
         return;
       }
       dialing = false;
@@ -135,6 +129,20 @@ final class TabStandby {
       continuations.forEach(Runnable::run);
       scheduleRound();
     };
+  }
+
+  /** Keeps a socket to another server, and returns whether that is in another zone or host too. */
+  private boolean acceptSocket(TabSocket dialed) {
+    TabSocket main = requireNonNull(mainSocket);
+    if (dialed.sharesServerWith(main)) {
+      dialed.close("the standby socket leads to the server in use");
+      return false;
+    }
+    close();
+    socket = dialed;
+    openedMillis = connector.getMillis();
+    dialed.watchServer(main);
+    return !dialed.sharesDomainWith(main);
   }
 
   void close() {

@@ -37,6 +37,7 @@ final class SocketRequest {
               json.writeStringField("clusterTag", exchange.getOffsets().getClusterTag());
               json.writeStringField("instanceId", INSTANCE_ID);
               json.writeStringField("serverId", Integer.toString(serverId));
+              json.writeStringField("domainId", Integer.toString(handshake.getDomainId(serverId)));
               json.writeStringField("clockMillis", Long.toString(client.estimateClockMillis()));
               if (bootstrapId != 0) {
                 json.writeStringField("bootstrapId", Long.toHexString(bootstrapId));

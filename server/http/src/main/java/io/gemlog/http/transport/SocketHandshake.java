@@ -36,6 +36,11 @@ public final class SocketHandshake {
     this.key = key;
   }
 
+  /** Returns an id that is equal for the servers of one zone or host. */
+  public int getDomainId(int serverId) {
+    return exchange.worker.watches.domains.getDomainId(serverId);
+  }
+
   /** Switches the protocol, and sends the JSON {@code hello} as the first message. */
   public void acceptSocket(byte[] hello) {
     HttpWorker worker = exchange.worker;
