@@ -15,6 +15,8 @@ export interface WorkspaceOptions {
   gc?: boolean;
   /** Whether the application's `subdocs` listener precedes the root's provider. */
   listenerFirst?: boolean;
+  /** Whether a subdocument gets its provider only once it is loaded, and not when it is added. */
+  opensOnDemand?: boolean;
   /** The listener then writes this and a number into each new instance, before it creates the provider. */
   openingText?: string;
   snapshotThresholdBytes?: number;
@@ -63,8 +65,10 @@ export class PageWorkspace {
     }
     this.root = new Y.Doc({ guid: ROOT, gc });
     const listen = () =>
-      this.root.on("subdocs", ({ added }) =>
-        added.forEach((doc) => this.openSubdocument(doc)),
+      this.root.on("subdocs", ({ added, loaded }) =>
+        (options.opensOnDemand ? loaded : added).forEach((doc) =>
+          this.openSubdocument(doc),
+        ),
       );
     if (listenerFirst) {
       listen();
@@ -102,7 +106,9 @@ export class PageWorkspace {
   }
 
   listDocuments(): Y.Doc[] {
-    return [this.root, ...this.root.subdocs];
+    return [this.root, ...this.root.subdocs].filter((doc) =>
+      this.providers.has(doc),
+    );
   }
 
   getDocument(name: string): Y.Doc {

@@ -375,6 +375,73 @@ test("an offline reload shows a subdocument that alone was edited, and the root'
   await pollValue(() => countRecords(tab, "nested/")).toBe(0);
 });
 
+/** Leaves an offline edit of the new subdocument `page` in IndexedDB. */
+async function editSubdocumentOffline(
+  ...parameters: Parameters<typeof saveDocument>
+) {
+  const saved = await saveDocument(...parameters);
+  await saved.disconnect();
+  await saved.page.handle.evaluate((page) => page.placeSubdocument("page"));
+  await saved.page.appendText("offline", "page");
+  return saved;
+}
+
+test("the root's flush saves the stored edit of a subdocument that is not opened", async () => {
+  const { proxy, tab } = await editSubdocumentOffline("lazy/");
+  const next = await reopenWorkspace(tab, proxy, "lazy/", {
+    opensOnDemand: true,
+  });
+  await next.waitForState({ texts: { root: "saved" } });
+  proxy.setOnline(true);
+
+  await next.handle.evaluate(async (page) => {
+    await page.provider.flush();
+    await page.signOut();
+  });
+
+  expect(await next.getState()).toMatchObject({ errors: [] });
+  expect((await loadEditor(openClient(url), "lazy/page")).getText()).toBe(
+    "offline",
+  );
+});
+
+test("the refused edit of a subdocument that is not opened is reported and kept", async () => {
+  const prefix = "lazy-refused/";
+  const token = await clusters[1].createToken(
+    "ada",
+    "read,append",
+    `--prefix=${prefix}root`,
+  );
+  const { proxy, tab } = await editSubdocumentOffline(prefix, secureUrl, {
+    token,
+  });
+  await tab.reload();
+  proxy.setOnline(true);
+
+  const next = await reopenWorkspace(tab, proxy, prefix, {
+    token,
+    opensOnDemand: true,
+  });
+
+  await next.waitForState({
+    saveState: "saved",
+    errors: [expect.stringContaining(`${prefix}page`)],
+  });
+  expect(await countRecords(tab, `${prefix}page`)).toBeGreaterThan(0);
+});
+
+test("the records of a removed subdocument go once its log has the edit", async () => {
+  const { proxy, tab, page } = await editSubdocumentOffline("removed/");
+  await page.handle.evaluate(({ root }) => root.getMap("pages").delete("page"));
+
+  proxy.setOnline(true);
+
+  await pollValue(() => countRecords(tab, "removed/")).toBe(0);
+  expect((await loadEditor(openClient(url), "removed/page")).getText()).toBe(
+    "offline",
+  );
+});
+
 test("another cluster gets nothing from a destroyed provider, and gets later offline edits", async () => {
   const options = { token: tokens.ada };
   const { tab, page, disconnect } = await saveDocument(

@@ -31,6 +31,8 @@ export interface ChangeRecord extends LogIdentity {
   update: Uint8Array;
   /** The encoded ranges of `update` that come from an unchecked snapshot. */
   unverifiedContent?: Uint8Array;
+  /** For a subdocument, the logs whose providers must save it if the application does not open it. */
+  ancestorLogs?: string[];
   storedMillis: number;
   /** Whether a later page has found another cluster, so that only a server can tell if it applies. */
   isForeign?: boolean;
@@ -41,6 +43,8 @@ const closeListeners = new Set<() => void>();
 
 /** The unsaved Yjs updates of this origin, in IndexedDB. */
 export class ChangeDatabase {
+  private runningScan?: Promise<ChangeRecord[]>;
+
   private constructor(private readonly database: IDBDatabase) {}
 
   /** All providers of a page share one connection. */
@@ -101,6 +105,29 @@ export class ChangeDatabase {
     }
     const store = this.database.transaction(STORE_NAME).objectStore(STORE_NAME);
     return (await rtop(store.getAll(selectPrefix([log])))) as ChangeRecord[];
+  }
+
+  /** Returns some records of each subdocument below `log`. Concurrent calls share one scan. */
+  async findDescendantRecords(log: string): Promise<ChangeRecord[]> {
+    this.runningScan ??= this.readLastRecords().finally(
+      () => (this.runningScan = undefined),
+    );
+    return (await this.runningScan).filter(({ ancestorLogs }) =>
+      ancestorLogs?.includes(log),
+    );
+  }
+
+  /** Returns the last record of each writer, and the backups. */
+  private async readLastRecords(): Promise<ChangeRecord[]> {
+    const backups = listBackups();
+    const store = this.database.transaction(STORE_NAME).objectStore(STORE_NAME);
+    const keys = (await rtop(store.getAllKeys())) as ChangeKey[];
+    const records = await Promise.all(
+      keys
+        .filter((key, index) => key[2] !== keys[index + 1]?.[2])
+        .map((key) => rtop(store.get(key)) as Promise<ChangeRecord>),
+    );
+    return [...records, ...backups];
   }
 
   /**

@@ -29,6 +29,8 @@ export interface RestorerContext extends Pick<
   onRecord: (record: ChangeRecord) => void;
   /** Reports a record of a deleted log. */
   onObsoleteRecord: (record: ChangeRecord) => void;
+  /** Reports the log of a subdocument, at any depth, that has records. It follows the load. */
+  onDescendantLog: (log: string) => void;
   onDatabaseError: (cause: unknown) => void;
 }
 
@@ -46,6 +48,7 @@ export class ChangeRestorer {
   private mayAdopt?: boolean;
   private isAdoptionRequested = false;
   private undecidedRecords?: ChangeRecord[];
+  private descendantRecords: ChangeRecord[] = [];
   private readonly restoredKeys = new Set<string>();
 
   constructor(
@@ -100,7 +103,12 @@ export class ChangeRestorer {
   async readRecords(): Promise<void> {
     try {
       const database = await ChangeDatabase.open();
-      const records = await database.readRecords(this.context.log);
+      const { log } = this.context;
+      const [records, descendantRecords] = await Promise.all([
+        database.readRecords(log),
+        database.findDescendantRecords(log),
+      ]);
+      this.descendantRecords = descendantRecords;
       this.undecidedRecords = records
         .filter(
           ({ key }) =>
@@ -146,11 +154,26 @@ export class ChangeRestorer {
       this.restoredKeys.add(String(record.key));
       this.context.onRecord(record);
     }
-    if (this.undecidedRecords.length === 0) {
+    this.reportDescendants();
+    if (this.undecidedRecords.length + this.descendantRecords.length === 0) {
       this.undecidedRecords = undefined;
       this.finishRestore();
     } else if (this.hasLoaded && !this.isAdoptionRequested) {
       void this.decideAdoption();
+    }
+  }
+
+  /** By the end of the load, the application has opened the subdocuments that it opens at once. */
+  private reportDescendants(): void {
+    this.descendantRecords = this.descendantRecords.filter(
+      (record) =>
+        record.key[1] === NO_SUBJECT || this.isOwned(record) !== false,
+    );
+    if (this.hasLoaded) {
+      this.descendantRecords
+        .splice(0)
+        .filter((record) => this.isOfCluster(record))
+        .forEach(({ key }) => this.context.onDescendantLog(key[0]));
     }
   }
 

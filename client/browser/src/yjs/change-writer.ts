@@ -19,6 +19,7 @@ export interface StoredChange extends Pick<
 export interface WriterContext {
   log: string;
   getIdentity: () => LogIdentity & { subject: string };
+  listAncestorLogs: () => string[];
   /** Returns the change that the later ones depend on. */
   getOldestChange: () => StoredChange | undefined;
   /** Reports that the oldest change has left the database. */
@@ -154,6 +155,7 @@ export class ChangeWriter {
       key: change.key,
       update: change.update,
       unverifiedContent: change.unverifiedContent,
+      ancestorLogs: this.context.listAncestorLogs(),
       storedMillis: Date.now(),
     };
   }

@@ -11,6 +11,7 @@ import { getUnverifiedContent } from "./unverified-content.js";
 import type { QueuedUpdate } from "./update-queue.js";
 
 export interface TrackedProvider {
+  readonly log: string;
   readonly hasUnsavedChanges: boolean;
   readonly error: Error | undefined;
 }
@@ -71,7 +72,11 @@ export class DocumentTracker {
   private changed: boolean;
   /** In a root, the states of deleted descendants with unsaved changes, by guid. An undo or move returns them. */
   private readonly retainedUpdates = new Map<string, RetainedUpdate[]>();
+  /** Documents that count as subdocuments, and save the stored changes of descendants that are not open. */
+  private readonly attachedDocs = new Set<Y.Doc>();
   private retained = false;
+  /** Saves the changes of this document since its removal. */
+  private removedDocument?: RemovedDocument;
   private changedAfterRetention = false;
   /** Whether the document has received the retained changes of a previous instance. */
   private hasInheritedChanges = false;
@@ -173,6 +178,36 @@ export class DocumentTracker {
   /** Whether the document was removed from its parent, and its unsaved changes were taken over. */
   isRetained(): boolean {
     return this.retained;
+  }
+
+  /** Resolves with whether the changes of this removed document were saved or discarded. */
+  async waitForRemoval(): Promise<boolean> {
+    const removed = this.removedDocument;
+    await removed?.flushDocument().catch(() => undefined);
+    return !!removed && !removed.hasUnsavedChanges() && !removed.returned;
+  }
+
+  /** Counts `doc` as a subdocument, until it is destroyed. */
+  attachDocument(doc: Y.Doc): void {
+    this.attachedDocs.add(doc);
+    doc.on("destroy", () => this.attachedDocs.delete(doc));
+    this.trackChild(doc);
+  }
+
+  /** Whether this document or a descendant has a provider of `log`. */
+  hasProvider(log: string): boolean {
+    return (
+      this.findProvider()?.log === log ||
+      [...this.doc.subdocs, ...this.attachedDocs].some((child) =>
+        getTracker(child).hasProvider(log),
+      )
+    );
+  }
+
+  listAncestorLogs(): string[] {
+    return this.listAncestors().flatMap(
+      ({ destination }) => destination?.log ?? [],
+    );
   }
 
   /** Must follow each change of this document's save state. */
@@ -330,13 +365,14 @@ export class DocumentTracker {
       const { retainedUpdates } = this.getRoot();
       const [callbacks] = this.providers.values();
       const queuedUpdates = callbacks?.listQueuedUpdates() ?? [];
+      this.removedDocument = this.saveAfterRemoval(queuedUpdates, local);
       retainedUpdates.set(doc.guid, [
         ...(retainedUpdates.get(doc.guid) ?? []),
         {
           update: Y.encodeStateAsUpdate(doc),
           queuedUpdates,
           destination: this.destination,
-          removedDocument: this.saveAfterRemoval(queuedUpdates, local),
+          removedDocument: this.removedDocument,
         },
       ]);
     }
@@ -391,7 +427,10 @@ export class DocumentTracker {
     predicate: (child: DocumentTracker) => boolean,
   ): Generator<DocumentTracker> {
     for (const child of this.dirtyChildren) {
-      if (!this.doc.subdocs.has(child.doc)) {
+      if (
+        !this.doc.subdocs.has(child.doc) &&
+        !this.attachedDocs.has(child.doc)
+      ) {
         this.dirtyChildren.delete(child);
       } else if (predicate(child)) {
         yield child;

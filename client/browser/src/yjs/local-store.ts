@@ -40,8 +40,10 @@ export interface LocalStoreContext
       | "onError"
       | "isLoaded"
       | "onBind"
+      | "onDescendantLog"
     > {
   hasUnsavedSubdocuments: () => boolean;
+  listAncestorLogs: () => string[];
   /** Reports restored edits that the document already had, but only from an unchecked snapshot. */
   onUnverifiedEdit: () => void;
   /** Reports a restored update that the log may lack, and for which Yjs emits no event. */
@@ -82,6 +84,7 @@ export class LocalStore {
     this.writer = new ChangeWriter({
       log: context.log,
       getIdentity: () => this.restorer.getIdentity(),
+      listAncestorLogs: context.listAncestorLogs,
       getOldestChange: () => this.checkpoint ?? this.changes[0],
       onLoss: this.handleLoss,
       onError: (cause) => this.reportFailure(cause),
@@ -214,7 +217,10 @@ export class LocalStore {
 
   /** Changes from before the first page must not reach a later log with the same name either. */
   private updateIdentity(): void {
-    const identity = this.restorer.getIdentity();
+    const identity = {
+      ...this.restorer.getIdentity(),
+      ancestorLogs: String(this.context.listAncestorLogs()),
+    };
     if (
       !equalFlat(identity, this.writtenIdentity) &&
       !this.writer.isDiscarded()

@@ -2,7 +2,7 @@ import { ObservableV2 } from "lib0/observable";
 import { Awareness } from "y-protocols/awareness";
 import * as Y from "yjs";
 import type { GemlogClient } from "../client.js";
-import { checkInteger, RejectedError, toError } from "../errors.js";
+import { checkInteger, hasCode, RejectedError, toError } from "../errors.js";
 import { AwarenessSync } from "./awareness-sync.js";
 import { updateAwarenessClientId } from "./client-id.js";
 import type { Context, LogBinding } from "./context.js";
@@ -14,7 +14,11 @@ import {
   type FlushPass,
 } from "./document-tracker.js";
 import { LocalStore } from "./local-store.js";
-import { RemovedDocument, type Destination } from "./removed-document.js";
+import {
+  isRefusal,
+  RemovedDocument,
+  type Destination,
+} from "./removed-document.js";
 import { SaveProgress } from "./save-progress.js";
 import { StallMonitor } from "./stall-monitor.js";
 import type {
@@ -148,6 +152,12 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       isLoaded: () => this.isLoaded(),
       onUnverifiedEdit: () => this.recordUnverifiedEdit(),
       hasUnsavedSubdocuments: () => this.tracker.hasUnsavedSubdocuments(),
+      listAncestorLogs: () => this.tracker.listAncestorLogs(),
+      onDescendantLog: (log) => {
+        if (!this.tracker.hasProvider(log)) {
+          this.saveUnopenedSubdocument(log);
+        }
+      },
       onPendingUpdate: (update) => this.handleUpdate(update, this.store),
       onBind: () => {
         if (this.connection) {
@@ -156,6 +166,39 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
         }
       },
     });
+  }
+
+  /**
+   * Saves what IndexedDB has for a descendant's `log`. Changes that the log refuses stay there, and are
+   * reported. See journal/yjs-unopened-subdocument.md.
+   */
+  private saveUnopenedSubdocument(log: string): void {
+    const doc = new Y.Doc({ gc: false }); // The subdocument may keep deleted content.
+    const provider = new GemlogProvider(this.client, log, doc, {
+      connect: false,
+      snapshotThresholdBytes: Infinity,
+    });
+    provider.awareness.setLocalState(null);
+    provider.connect();
+    provider.on("error", (error) => {
+      if (!hasCode(error, "incomplete")) {
+        this.emitError(error);
+      }
+    });
+    provider.on("connection-error", (error) => {
+      if (isRefusal(error)) {
+        provider.stopPermanently(error);
+      }
+    });
+    this.tracker.attachDocument(doc);
+    void provider
+      .flush()
+      .catch((error: Error) => {
+        if (!provider.hasOwnChanges()) {
+          this.emitError(error); // Its `destroy` reports the other failures.
+        }
+      })
+      .finally(() => doc.destroy());
   }
 
   get status(): ConnectionStatus {
@@ -316,6 +359,11 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       if (this.hasOwnChanges()) {
         void this.saveInBackground();
       }
+    } else if (!this.destroyed) {
+      // An ancestor would otherwise append the records again, perhaps after the log's delete.
+      void this.tracker
+        .waitForRemoval()
+        .then((isSaved) => isSaved && this.store?.removeAllChanges());
     }
     this.destroyed = true;
     this.stopPermanently(

@@ -159,6 +159,6 @@ export class RemovedDocument {
   }
 }
 
-function isRefusal(error: Error): boolean {
+export function isRefusal(error: Error): boolean {
   return hasCode(error, "forbidden", "too-large", "invalid", "closed");
 }

@@ -17,7 +17,8 @@ export type ConnectionStatus = "connecting" | "connected" | "disconnected";
 
 /**
  * `saved` means that the whole document is durable, and `saving` that some of it awaits an
- * acknowledgment. `offline` means that the log is not loaded yet, is unreachable or refuses updates.
+ * acknowledgment or the check of a snapshot. `offline` means that the log is not loaded yet, is
+ * unreachable, refuses updates or lacks content.
  */
 export type SaveState = "saved" | "saving" | "offline";
 
