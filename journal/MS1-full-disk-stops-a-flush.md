@@ -5,5 +5,5 @@
 - **Cause:** They tested the free space only before they began.
 - **Fix:** If a write fails and the disk is full, the task deletes its files. A flush, checkpoint or segment is tried again each second, once it fits. Other checkpoints pass a waiting flush, since they may free its space. A failed rename or directory sync still stops the server, because a start could find either checkpoint.
 - **Cost:** On an almost full disk, an I/O error of these tasks is retried too, since Java does not expose the error code.
-- **Still open:** A write of the write-ahead log is not retried, since that needs a second failure path in every commit. The server stops if its segments run out before it has noticed the full disk. It also stops if space is freed between a failed write and the test of the free space; no fix was tried for that.
-- **Tests:** `FullDiskTest.backgroundWriteWaitsIfAnotherProcessFillsTheDisk` and `storageClosesWhileAFlushWaitsForSpace`. `logWaitsIfAnotherProcessFillsTheDisk` and `flushIsRetriedIfSpaceIsFreedDirectlyAfterItsFailure` are expected to fail.
+- **Later:** The [write-ahead log waits too](write-ahead-log-on-a-full-disk.md).
+- **Tests:** `FullDiskTest.backgroundWriteWaitsIfAnotherProcessFillsTheDisk` and `storageClosesWhileAFlushWaitsForSpace`.

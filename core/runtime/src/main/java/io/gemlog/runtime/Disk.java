@@ -12,6 +12,15 @@ import java.util.concurrent.Executor;
  * and shutdown, only workers call the blocking methods.
  */
 public interface Disk {
+  /**
+   * Returns whether {@code failure} reports a full disk or an exceeded quota. Java does not expose
+   * the error code, so this needs the English text, which the launcher selects.
+   */
+  static boolean isOutOfSpace(IOException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return message.contains("No space left on device") || message.contains("quota exceeded");
+  }
+
   /** Opens the file for reading and writing, and creates it if it does not exist. */
   DiskFile openFile(String name) throws IOException;
 

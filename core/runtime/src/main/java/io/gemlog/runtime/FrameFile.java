@@ -13,10 +13,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file of checksummed frames, written by a worker and owned by the event loop. Each frame is
@@ -24,13 +27,17 @@ import org.jspecify.annotations.Nullable;
  * temporary file, which then replaces the whole file.
  */
 public final class FrameFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrameFile.class);
+
   /** The payload's length and checksum, and a checksum of those two and the frame's offset. */
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final Disk disk;
   private final String name;
-  private final Consumer<IOException> failureHandler;
+  private final @Nullable Consumer<IOException> failureHandler;
   private final Executor worker;
   private final DeferredTask writeTask;
   private final ByteWriter pending = new ByteWriter(4096);
@@ -45,6 +52,9 @@ public final class FrameFile {
   /** Owned by the worker. */
   private @Nullable DiskFile file;
 
+  /** The end of the last synced frame, where a repeated write starts too. Owned by the worker. */
+  private long endOffset;
+
   private record Waiter(long updateCount, Runnable task) {}
 
   /** Observes the worker's writes, each by the {@link #getFingerprint fingerprint} of its frame. */
@@ -55,19 +65,14 @@ public final class FrameFile {
     void afterSync(long fingerprint);
   }
 
-  /** Creates a file whose failure to write stops the node. */
+  /** Creates a file that waits while the disk is full. Another failure stops the node. */
   public FrameFile(EventLoop loop, Disk disk, String name) {
-    this(
-        loop,
-        disk,
-        name,
-        cause -> {
-          throw new NodeFailureException("cannot write file=" + name, cause);
-        });
+    this(loop, disk, name, /* failureHandler= */ null);
   }
 
   /** After {@code failureHandler} has run, the next update must be {@link #replaceContents}. */
-  public FrameFile(EventLoop loop, Disk disk, String name, Consumer<IOException> failureHandler) {
+  public FrameFile(
+      EventLoop loop, Disk disk, String name, @Nullable Consumer<IOException> failureHandler) {
     this.failureHandler = failureHandler;
     this.loop = loop;
     this.disk = disk;
@@ -170,6 +175,10 @@ public final class FrameFile {
     pending.truncate(0);
     replacing = false;
     writing = true;
+    submitWrite(payload, replace, coveredUpdateCount);
+  }
+
+  private void submitWrite(byte[] payload, boolean replace, long coveredUpdateCount) {
     worker.execute(
         () -> {
           try {
@@ -177,12 +186,21 @@ public final class FrameFile {
             loop.execute(() -> completeWrite(coveredUpdateCount));
           } catch (IOException e) {
             loop.execute(
-                () -> {
-                  writing = false;
-                  failureHandler.accept(e);
-                });
+                () -> handleFailure(e, () -> submitWrite(payload, replace, coveredUpdateCount)));
           }
         });
+  }
+
+  private void handleFailure(IOException cause, Runnable retry) {
+    if (failureHandler != null) {
+      writing = false;
+      failureHandler.accept(cause);
+    } else if (Disk.isOutOfSpace(cause)) {
+      LOGGER.warn("A write of file={} waits for disk space: {}", name, cause.getMessage());
+      loop.schedule(RETRY_DELAY_NANOS, retry);
+    } else {
+      throw new NodeFailureException("cannot write file=" + name, cause);
+    }
   }
 
   private void completeWrite(long coveredUpdateCount) {
@@ -204,7 +222,7 @@ public final class FrameFile {
       file = disk.openFile(temporaryName);
     }
     DiskFile output = requireNonNull(file);
-    long offset = output.getSize();
+    long offset = replace ? 0 : endOffset;
     int checksum = computeChecksum(ByteBuffer.wrap(payload));
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
     frame
@@ -222,6 +240,7 @@ public final class FrameFile {
       disk.renameFile(temporaryName, name);
       disk.syncDirectory();
     }
+    endOffset = offset + frame.limit();
     if (listener != null) {
       listener.afterSync(fingerprint);
     }

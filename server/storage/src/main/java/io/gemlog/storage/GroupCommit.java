@@ -140,6 +140,7 @@ public final class GroupCommit {
   void close(Runnable callback) {
     sync(callback);
     closed = true;
+    wal.markClosing();
     submitTask.request();
   }
 

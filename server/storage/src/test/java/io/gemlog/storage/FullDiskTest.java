@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskTest {
   private static final List<LogName> NAMES =
@@ -330,24 +329,41 @@ class FullDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a failed write of the write-ahead log stops the server",
-      withExceptions = AssertionError.class)
   void logWaitsIfAnotherProcessFillsTheDisk() {
     fixture.disk.setCapacityBytes(0);
     ShardStorage shard = fixture.storage.openShard(0);
 
     shard.appendRecord(
         StorageFixture.createAppend(shard, NAMES.getFirst(), createRandomBytes(32 << 10)));
-    fixture.simulation.runFor(Duration.ofSeconds(1));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
 
     assertThat(fixture.machine.getProcess().getFailure()).isNull();
+    assertThat(shard.getDurableSequence()).isZero();
+    assertThat(fixture.storage.getStallNanos()).isGreaterThan(Duration.ofSeconds(2).toNanos());
+    fixture.disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    fixture.waitUntil(() -> shard.getDurableSequence() == 1);
+    shard.commitNextRecord();
+    fixture.appendEntries(0, NAMES.getLast(), 2);
+    fixture.sync();
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+    assertThat(fixture.storage.openShard(0).getLogState(NAMES.getFirst()).exists()).isTrue();
+    fixture.assertEntries(0, NAMES.getLast(), 1, 2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the free space after a failed write shows that the disk was full",
-      withExceptions = AssertionError.class)
+  void stopDoesNotWaitForTheSpaceThatTheLogNeeds() {
+    fixture.disk.setCapacityBytes(0);
+    ShardStorage shard = fixture.storage.openShard(0);
+    shard.appendRecord(
+        StorageFixture.createAppend(shard, NAMES.getFirst(), createRandomBytes(32 << 10)));
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+
+    fixture.storage.close(() -> {});
+
+    fixture.waitUntil(() -> !fixture.machine.isRunning());
+  }
+
+  @Test
   void flushIsRetriedIfSpaceIsFreedDirectlyAfterItsFailure() {
     AtomicBoolean shrinkDisk = shrinkDiskAtCreation(DataDirectory.RUN_PREFIX, 0);
     UnaryOperator<Disk> shrinkingWrapper = fixture.diskWrapper;

@@ -141,11 +141,11 @@ public final class DataDirectory {
   }
 
   /**
-   * Throws {@code writeFailure} unless the disk is full, which only the free space shows: Java does
-   * not expose the error code. Call it before deleting the partial output.
+   * Throws {@code writeFailure} unless the disk is or was full. Call it before deleting the partial
+   * output.
    */
   public void rethrowUnlessFull(IOException writeFailure) throws IOException {
-    if (hasSpace(Limits.MAX_FRAME_BYTES)) {
+    if (!Disk.isOutOfSpace(writeFailure) && hasSpace(Limits.MAX_FRAME_BYTES)) {
       throw writeFailure;
     }
   }

@@ -61,7 +61,7 @@ public final class WalBatch {
     return Math.toIntExact(BatchHeader.getPaddedSize(getPayloadBytes()));
   }
 
-  /** Writes the header, the payload and the padding. Only {@link #clear} may follow. */
+  /** Writes the header, the payload and the padding. It may be repeated after a failure. */
   void writeDurably(WalSegments.Location location, long position, long nonce) throws IOException {
     int payloadBytes = getPayloadBytes();
     int paddingBytes = getPaddedBytes() - BatchHeader.SIZE_BYTES - payloadBytes;
@@ -70,6 +70,7 @@ public final class WalBatch {
     if (references.isEmpty()) {
       buffer.writeRawBytes(ZEROS, 0, paddingBytes);
       ByteBuffer pages = ByteBuffer.wrap(buffer.getArray(), 0, buffer.getSize());
+      buffer.truncate(buffer.getSize() - paddingBytes);
       location.file().writeDurably(location.offset(), pages);
     } else {
       Consumer<ByteWriter> encoder =

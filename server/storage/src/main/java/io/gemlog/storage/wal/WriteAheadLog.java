@@ -1,16 +1,23 @@
 package io.gemlog.storage.wal;
 
 import io.gemlog.protocol.codec.ByteWriter;
+import io.gemlog.runtime.Disk;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.checkpoint.ServerImage;
 import io.gemlog.storage.io.Workers;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Collects entries into a batch while the previous batch is written and synced. At most one batch
  * is ever unsynced, which lets recovery tell a torn tail from damage. Owned by the loop.
  */
 public final class WriteAheadLog {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+
+  /** In place of a latency, the result of a write that found the disk full. */
+  private static final long OUT_OF_SPACE = -1;
 
   private static final int LATENCY_SMOOTHING = 8;
 
@@ -26,6 +33,7 @@ public final class WriteAheadLog {
   private long durablePosition;
   private long writeStartNanos;
   private long syncLatencyNanos;
+  private boolean closing;
 
   /** Continues from a durable checkpoint with {@code image}. */
   public WriteAheadLog(
@@ -77,22 +85,47 @@ public final class WriteAheadLog {
     submittedPosition += batch.getPaddedBytes();
     workers.pacer.setLogPosition(submittedPosition);
     writeStartNanos = loop.getNanoTime();
-    WalSegments.Location location = segments.allocateBatch(position, batch.getPaddedBytes());
+    submitWrite(segments.allocateBatch(position, batch.getPaddedBytes()), onDurable);
+  }
+
+  /** Makes a full disk stop the node, since a shutdown must not wait for space. */
+  public void markClosing() {
+    closing = true;
+  }
+
+  /** A repetition rewrites the whole batch, so it does not depend on what a failed sync kept. */
+  private void submitWrite(WalSegments.Location location, Runnable onDurable) {
+    WalBatch batch = submittedBatch;
+    long position = durablePosition;
+    boolean waitsForSpace = !closing;
     workers.submitTask(
         workers.wal,
         "writing the write-ahead log",
-        () -> writeAndSync(batch, position, location),
+        () -> writeAndSync(batch, position, location, waitsForSpace),
         latencyNanos -> {
-          completeBatch(latencyNanos);
-          onDurable.run();
+          if (latencyNanos == OUT_OF_SPACE) {
+            workers.scheduleRetry(() -> submitWrite(location, onDurable));
+          } else {
+            completeBatch(latencyNanos);
+            onDurable.run();
+          }
         });
   }
 
-  /** Runs on the worker, and returns the time that it took. */
-  private long writeAndSync(WalBatch batch, long position, WalSegments.Location location)
+  /** Runs on the worker, and returns the time since the submission, or {@link #OUT_OF_SPACE}. */
+  private long writeAndSync(
+      WalBatch batch, long position, WalSegments.Location location, boolean waitsForSpace)
       throws IOException {
     long startNanos = writeStartNanos;
-    batch.writeDurably(location, position, nonce);
+    try {
+      batch.writeDurably(location, position, nonce);
+    } catch (IOException e) {
+      if (!waitsForSpace || !Disk.isOutOfSpace(e)) {
+        throw e;
+      }
+      LOG.warn("The write-ahead log waits for disk space: {}", e.getMessage());
+      return OUT_OF_SPACE;
+    }
     return loop.getNanoTime() - startNanos;
   }
 

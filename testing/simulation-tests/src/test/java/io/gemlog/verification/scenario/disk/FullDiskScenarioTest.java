@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.RejectedException;
+import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.message.PeerMessage.SpaceReport;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk;
@@ -48,6 +49,24 @@ public final class FullDiskScenarioTest {
 
       assertEntries("a");
       assertRecoveryAfter(client.delete(BULK_LOG));
+    }
+
+    @Test
+    void appendWaitsWhileAnotherProcessHasFilledEveryDisk() {
+      var processes =
+          cluster.getServers().stream().map(node -> node.getMachine().getProcess()).toList();
+      cluster.getServers().forEach(server -> server.getDisk().setCapacityBytes(0));
+      var append = client.append(BULK_LOG, Incompressible.createBytes(0, 512 << 10));
+      // A new leader asks the servers to store their votes.
+      crash(findController(ControllerRole.LEADER));
+      runFor(ofSeconds(5));
+      assertThat(append).isNotDone();
+
+      cluster.getServers().forEach(server -> server.getDisk().setCapacityBytes(1L << 40));
+
+      assertThat(awaitResult(append).lastEntryNumber()).isOne();
+      assertThat(processes).allMatch(process -> process.getFailure() == null);
+      assertEntries("a");
     }
 
     @Test
