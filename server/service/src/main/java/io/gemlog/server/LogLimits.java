@@ -32,10 +32,20 @@ final class LogLimits {
 
   /**
    * Returns why a replica's index cannot take {@code append} to a log in the state {@code before}.
+   *
+   * @param applies whether the append follows unless it is refused, so that it may use the reserve
    */
   static @Nullable String findExhaustedCapacity(
-      Storage storage, Primary primary, LogChange.Append append, LogState before) {
+      Storage storage,
+      PrefixReserve reserve,
+      Primary primary,
+      LogChange.Append append,
+      LogState before,
+      boolean applies) {
     String fullIndex = describeFullIndex(storage, primary, IndexSpace.FULL);
+    if (fullIndex == null && !primary.getFullDisks().isAnyIndexFull()) {
+      reserve.clear();
+    }
     if (fullIndex != null
         && (before.exists() || primary.getStorage().getLogSequence(append.name()) > 0)) {
       boolean setsSummary =
@@ -47,9 +57,18 @@ final class LogLimits {
               ? describeFullIndex(storage, primary, IndexSpace.EXHAUSTED)
               : null;
     }
-    return fullIndex == null
-        ? null
-        : "no capacity for log=%s: %s".formatted(append.name().getOwner(), fullIndex);
+    if (fullIndex == null) {
+      return null;
+    }
+    long bytes = PrefixReserve.estimateBytes(append.applyTo(before));
+    if (!reserve.hasCapacity(append.name(), bytes)
+        || describeFullIndex(storage, primary, IndexSpace.OVERFULL) != null) {
+      return "no capacity for log=%s: %s".formatted(append.name().getOwner(), fullIndex);
+    }
+    if (applies) {
+      reserve.addBytes(append.name(), bytes);
+    }
+    return null;
   }
 
   /** Describes a server whose index has no more room than {@code space}, or returns null. */

@@ -79,9 +79,14 @@ final class PendingShard implements TenantShard {
   }
 
   @Override
-  public void deleteLog(LogName log) {
+  public boolean tryDeleteLog(LogName log) {
+    if (!primary.getStorage().tryLoadLogState(log)
+        || tail.mustPostponeDelete(tail.getPendingState(log))) {
+      return false;
+    }
     primary.activate();
     tail.appendDelete(log);
+    return true;
   }
 
   private final class PageListing implements ListingQueue.Listing {

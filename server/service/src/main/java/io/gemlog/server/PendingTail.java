@@ -42,6 +42,7 @@ final class PendingTail {
   private final LogExpiry expiry;
   private final LogRetention retention;
   private final SnapshotSlots slots;
+  private final SlotDeletePacer slotDeletePacer;
   private final ShardTenants tenants;
 
   PendingTail(
@@ -60,6 +61,7 @@ final class PendingTail {
             services.loop, services.clock, ttlRecorder, storage, services.admission.expiryTimers);
     this.retention = new LogRetention(primary, services.clock, this, expiry::postponeRetention);
     this.slots = new SnapshotSlots(storage, pendingLogs);
+    this.slotDeletePacer = services.admission.slotDeletePacer;
     this.tenants = services.tenants.addShard(new PendingShard(services, primary, this));
   }
 
@@ -183,6 +185,7 @@ final class PendingTail {
   ShardRecord appendRecord(@Nullable Receipt receipt, Change change, List<LogChange> slotChanges) {
     ShardRecord record = primary.appendRecord(receipt, change, slotChanges);
     if (!slotChanges.isEmpty()) {
+      slotDeletePacer.recordSlotChanges(slotChanges.size());
       for (LogChange slotChange : slotChanges) {
         LogState previous = slots.getState(slotChange.name());
         LogState state = slotChange.applyTo(previous);
@@ -318,10 +321,22 @@ final class PendingTail {
 
   void expireLogs(long nowNanos) {
     ttlRecorder.onTick();
-    expiry.runTimers(
-        nowNanos,
-        name -> isSealed(name) ? LogState.NEVER_WRITTEN : deleteIfExpired(name),
-        retention::checkLog);
+    expiry.runTimers(nowNanos, this::expireLog, retention::checkLog);
+  }
+
+  /** Returns the state after a due timer. A log that has expired may have to wait for its turn. */
+  private LogState expireLog(LogName name) {
+    // The state of a deleted name could take a read, which may fail.
+    if ((pendingLogs.findState(name) == null && !storage.hasLog(name)) || isSealed(name)) {
+      return LogState.NEVER_WRITTEN;
+    }
+    LogState state = getPendingState(name);
+    return mustPostponeDelete(state) ? state : deleteIfExpired(name);
+  }
+
+  /** Returns whether background work must not yet delete a log, which may have many versions. */
+  boolean mustPostponeDelete(LogState state) {
+    return slotDeletePacer.isPaused() && PropertySummary.isPartial(state.properties());
   }
 
   void dropCommitted() {

@@ -46,6 +46,12 @@ final class SnapshotSlots {
     return pending == null ? storage.getLogState(slot) : pending;
   }
 
+  /** Unlike {@link #getState}, this reads no file. */
+  private boolean hasSlot(LogName slot) {
+    LogState pending = pendingLogs.findState(slot);
+    return pending == null ? storage.hasLog(slot) : pending.exists();
+  }
+
   /** A salvage, or a delete of release 0.3.0 that only trimmed, can leave a row without bytes. */
   boolean hasBytes(LogName log, Row row) {
     return hasBytes(getState(log.getSlotName(row.slotIndex())), row);
@@ -130,7 +136,7 @@ final class SnapshotSlots {
   /** Returns the index of the lowest free slot, or {@link SnapshotCatalog#MAX_SLOT_COUNT}. */
   int findFreeIndex(LogName log) {
     int index = 0;
-    while (index < SnapshotCatalog.MAX_SLOT_COUNT && getState(log.getSlotName(index)).exists()) {
+    while (index < SnapshotCatalog.MAX_SLOT_COUNT && hasSlot(log.getSlotName(index))) {
       index++;
     }
     return index;
@@ -147,10 +153,11 @@ final class SnapshotSlots {
     List<LogChange> deletes = new ArrayList<>();
     for (int index = 0; index < SnapshotCatalog.MAX_SLOT_COUNT; index++) {
       LogName slot = log.getSlotName(index);
-      LogState state = getState(slot);
-      if (state.exists()) {
+      if (hasSlot(slot)) {
         deletes.add(createDelete(slot));
-      } else if (state.lastEntryNumber() == 0 && !sealed) {
+      } else if (!sealed
+          && storage.tryLoadLogState(slot)
+          && getState(slot).lastEntryNumber() == 0) {
         break;
       }
     }

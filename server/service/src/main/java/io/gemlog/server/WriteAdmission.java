@@ -61,8 +61,10 @@ final class WriteAdmission {
   final MemoryAccount pendingProperties;
 
   final ExpiryTimers expiryTimers;
+  final SlotDeletePacer slotDeletePacer;
   private final EventLoop loop;
   private final Storage storage;
+  private final PrefixReserve prefixReserve;
   private final ServerMetrics metrics;
   private final IntSupplier shardCount;
   private final int windowBytes;
@@ -86,12 +88,14 @@ final class WriteAdmission {
     Settings settings = node.settings();
     this.loop = node.loop();
     this.storage = storage;
+    this.prefixReserve = new PrefixReserve(storage.getIndexMemory().getLimitBytes());
     this.metrics = metrics;
     this.shardCount = shardCount;
     this.windowBytes =
         Math.clamp(settings.get(ReplicationSettings.WRITE_WINDOW), 1, Integer.MAX_VALUE);
     this.pending = new MemoryAccount(settings, ReplicationSettings.MAX_PENDING_BYTES);
     this.expiryTimers = new ExpiryTimers(node.loop(), MemoryShare.EXPIRY_TIMERS.getBytes(settings));
+    this.slotDeletePacer = new SlotDeletePacer(node.loop());
     this.pendingProperties =
         new MemoryAccount("properties of pending writes", pending.getLimitBytes());
   }
@@ -211,8 +215,9 @@ final class WriteAdmission {
   }
 
   @Nullable String findExhaustedCapacity(
-      Primary primary, LogChange.Append append, LogState before) {
-    return LogLimits.findExhaustedCapacity(storage, primary, append, before);
+      Primary primary, LogChange.Append append, LogState before, boolean applies) {
+    return LogLimits.findExhaustedCapacity(
+        storage, prefixReserve, primary, append, before, applies);
   }
 
   boolean fitsShare(long shardBytes) {

@@ -78,7 +78,7 @@ final class WriteLimits {
     Refusal exhaustion =
         write.operation() instanceof WriteOperation.Append
                 && write.operation().toChange(write.name(), state, 0) instanceof LogChange change
-            ? findFullIndex(write.requestId(), change, state)
+            ? findFullIndex(write.requestId(), change, state, /* applies= */ false)
             : null;
     if (exhaustion != null && !isBehindOrder(write)) {
       return exhaustion;
@@ -135,7 +135,8 @@ final class WriteLimits {
       return refusal;
     }
     LogChange slotChange = slotChanges.getLast();
-    return findFullIndex(requestId, slotChange, tail.getSlots().getState(slotChange.name()));
+    LogState slotState = tail.getSlots().getState(slotChange.name());
+    return findFullIndex(requestId, slotChange, slotState, /* applies= */ true);
   }
 
   private @Nullable Refusal findExceededLimit(
@@ -146,7 +147,7 @@ final class WriteLimits {
       if (excess != null) {
         return new Refusal(requestId, RefusalCode.INVALID, 0, excess);
       }
-      Refusal exhaustion = findFullIndex(requestId, append, before);
+      Refusal exhaustion = findFullIndex(requestId, append, before, /* applies= */ true);
       if (exhaustion != null) {
         return exhaustion;
       }
@@ -155,10 +156,11 @@ final class WriteLimits {
     return overload == null ? null : new Refusal(requestId, RefusalCode.OVERLOADED, 0, overload);
   }
 
-  private @Nullable Refusal findFullIndex(long requestId, LogChange change, LogState before) {
+  private @Nullable Refusal findFullIndex(
+      long requestId, LogChange change, LogState before, boolean applies) {
     String exhaustion =
         change instanceof LogChange.Append append
-            ? services.admission.findExhaustedCapacity(primary, append, before)
+            ? services.admission.findExhaustedCapacity(primary, append, before, applies)
             : null;
     return exhaustion == null
         ? null

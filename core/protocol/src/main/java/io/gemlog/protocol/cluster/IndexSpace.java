@@ -10,5 +10,11 @@ public enum IndexSpace {
   FULL,
 
   /** As {@link #FULL}, and the shards also refuse to set a property that the index holds. */
-  EXHAUSTED
+  EXHAUSTED,
+
+  /** As {@link #EXHAUSTED}, and the shards no longer use the reserve for prefixes. */
+  OVERFULL;
+
+  /** The reserve for prefixes is this part of {@code log-index-size}. */
+  public static final int PREFIX_RESERVE_DIVISOR = 16;
 }

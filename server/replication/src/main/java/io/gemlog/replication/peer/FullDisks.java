@@ -95,6 +95,11 @@ public final class FullDisks {
         && !moveBackoff.isDelayed(storage.getDiskHeadroomBytes(), tickNanos);
   }
 
+  /** Returns whether this server or a watched peer has filled its log index. */
+  public boolean isAnyIndexFull() {
+    return !fullIndexes.isEmpty();
+  }
+
   /** Returns a member or target whose log index has no more room than {@code space}, or null. */
   public @Nullable Member findFullIndex(ShardConfiguration configuration, IndexSpace space) {
     for (Map.Entry<Member, IndexSpace> full : fullIndexes.entrySet()) {

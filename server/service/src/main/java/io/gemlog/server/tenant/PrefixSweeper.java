@@ -128,8 +128,10 @@ final class PrefixSweeper implements StepQueue.Task {
       return Outcome.RETRY_SOON;
     }
     for (LogName name : page.names()) {
-      if (view.getTenantRules().findPrefixRules(name).contains(sweep.deletion)) {
-        shard.deleteLog(name);
+      if (view.getTenantRules().findPrefixRules(name).contains(sweep.deletion)
+          && !shard.tryDeleteLog(name)) {
+        sweep.awaitedSequence = primary.getStorage().getLastSequence();
+        return Outcome.RETRY_SOON;
       }
       sweep.afterName = name.toString();
       sweep.afterAbsentName = sweep.listsAbsentNames ? name : null;

@@ -31,6 +31,9 @@ public interface TenantShard {
   /** Returns whether the writes of clients are waiting for capacity. */
   boolean isBacklogged();
 
-  /** Appends the record that deletes {@code log} and its snapshots, or releases its name. */
-  void deleteLog(LogName log);
+  /**
+   * Appends the record that deletes {@code log} and its snapshots, or releases its name. Returns
+   * false if that must be repeated later.
+   */
+  boolean tryDeleteLog(LogName log);
 }

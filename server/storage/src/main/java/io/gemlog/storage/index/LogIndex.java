@@ -59,7 +59,7 @@ public final class LogIndex {
   public static final int MAX_BYTES_PER_LOG = 64;
 
   /** A replica's part of the name and the timer that the primary keeps for an expiring log. */
-  private static final int TIMER_BYTES = 256;
+  public static final int TIMER_BYTES = 256;
 
   private SharedSummaries sharedSummaries = new SharedSummaries();
 

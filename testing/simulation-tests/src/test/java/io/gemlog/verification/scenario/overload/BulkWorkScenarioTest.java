@@ -119,9 +119,6 @@ final class BulkWorkScenarioTest {
     private static final int VERSION_COUNT = 500;
 
     @Test
-    @ExpectedToFail(
-        value = "a tick is limited in logs, each of which can have 10,000 versions",
-        withExceptions = OpenBugError.class)
     void versionsOfSeveralLogsExpireInSteps() {
       long expiryMillis = primary.getMachine().getProcess().getClockMillis() + 20_000;
       var expiry =

@@ -65,6 +65,10 @@ final class IndexCapacityScenarioTest extends ClusterScenario {
   void deleteSucceedsBehindManyRefusedCreations() {
     assertThatThrownBy(this::createLogs).hasCauseInstanceOf(RejectedException.class);
     runFor(Duration.ofSeconds(2)); // Every primary gets the report of the backup.
+    for (String log : logs.subList(0, logs.size() - 1)) {
+      // The prefix uses up its share of each primary's reserve.
+      waitUntil(client.append(log, encode("a"))::isDone);
+    }
     for (int count = 0; count < 10_000; count++) {
       var _ = client.append(logs.getLast(), encode("a"));
     }

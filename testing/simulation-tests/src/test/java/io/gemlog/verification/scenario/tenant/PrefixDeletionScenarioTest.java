@@ -12,9 +12,12 @@ import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.TenantMessage.UsageReport;
 import io.gemlog.verification.cluster.ClusterNode;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The servers delete every log under a prefix and no other, whatever fails meanwhile. */
@@ -33,6 +36,35 @@ final class PrefixDeletionScenarioTest extends TenantScenario {
     assertThat(awaitResult(tenants.getUsage(PREFIX)).bytes()).isZero();
     assertThat(awaitResult(client.append(PREFIX + 0, encode("a"))).lastEntryNumber()).isEqualTo(2);
     assertThat(awaitResult(client.listSnapshots(PREFIX + 0))).isEmpty();
+  }
+
+  @Test
+  void logsWithManyVersionsAreDeletedInSteps() {
+    int versionCount = 1_000;
+    List<String> logs =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> PREFIX + index)
+            .filter(log -> cluster.getMonitor().getShardOf(log).shard() == 0)
+            .limit(3)
+            .toList();
+    for (String log : logs) {
+      LogCursor end = awaitResult(client.append(log, encode("a"))).cursor();
+      IntStream.range(0, versionCount)
+          .mapToObj(index -> client.putNamedSnapshot(log, "v" + index, end, encode("a")))
+          .toList()
+          .forEach(this::awaitResult);
+    }
+    var deletes =
+        messages
+            .select(Replicate.class)
+            .where(sent -> sent.record().slotChanges().size() == versionCount);
+
+    CompletableFuture<Void> deletion = deletePrefix();
+    waitUntil(deletes::wasSent);
+
+    assertThat(deletes.getSent()).as("one record to each backup").hasSizeLessThanOrEqualTo(2);
+    awaitResult(deletion);
+    assertThat(awaitResult(client.list(PREFIX))).isEmpty();
   }
 
   @Test

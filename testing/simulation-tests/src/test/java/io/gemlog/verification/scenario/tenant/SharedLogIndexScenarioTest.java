@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.client.RejectedException;
+import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.Settings;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.scenario.ShardScenario;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant without a quota creates logs until it is refused. The index is scaled to 400 logs. */
 final class SharedLogIndexScenarioTest extends ShardScenario {
@@ -35,13 +39,27 @@ final class SharedLogIndexScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "quotas are opt-in, so one prefix can fill the log index",
-      withExceptions = AssertionError.class)
   void otherTenantCanCreateALog() {
     var creation = client.append("small/1", encode("a"));
     runFor(ofSeconds(35));
 
     assertThat(creation).isCompleted();
+    assertThatThrownBy(() -> awaitResult(client.append("large/more", encode("a"))))
+        .hasCauseInstanceOf(RejectedException.class);
+  }
+
+  @Test
+  void expiriesOfTheLargeTenantLeaveTheReserve() {
+    var ttl = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "1000"));
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < LOG_CAPACITY / 2; index++) {
+                awaitResult(
+                    client.appendBatchIf("large/" + index, WriteCondition.NONE, List.of(), ttl));
+              }
+            })
+        .hasCauseInstanceOf(RejectedException.class);
+
+    assertThat(awaitResult(client.append("small/1", encode("a"))).lastEntryNumber()).isOne();
   }
 }
