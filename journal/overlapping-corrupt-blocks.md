@@ -19,4 +19,4 @@ Collecting the intact blocks of all servers is easy. The difficulty is the proof
 - In 5 seeds of `interruptedSalvageLosesOnlyTheBlockAndMembersAgree`, the only copy of a block was corrupt, and the test waited for a request to salvage that never came. Those blocks held only obsolete changes. The check now proves that, so the shard is not sealed, and the test requires every entry in that case.
 - A salvage read its peers' blocks only up to their first corrupt one. It now takes all intact ones.
 
-**Not covered.** The check gives up while the property runs are being rebuilt, and is repeated later. It [first did so](repair-of-a-salvaged-log.md) for a log with a gap from an earlier salvage too. The collected changes stay, so a salvage then loses none of them.
+**Not covered.** The check gives up on a replica that [has no property runs](repair-without-property-runs.md). It [first did so](repair-of-a-salvaged-log.md) for a log with a gap from an earlier salvage too. The collected changes stay, so a salvage then loses none of them.

@@ -5,6 +5,6 @@
 - **Cause:** The state of a log is read synchronously in about 70 places, which have no way to fail.
 - **Fix:** The row is read where a refusal is still possible, and a small cache serves the later uses. A primary refuses the request or the feed's page as unavailable. A follower discards its stream, as it does without memory. Either is then quarantined, as after other read errors. A first version lacked that, and each request timed out for as long as the errors lasted.
 - **Rejected:** Retrying the read on the event loop, which would stop every shard of the partition. Catching the failure around each task, which could leave a half-applied change.
-- **What remains:** Background work still stops the server if both copies of a page are unreadable: a merge of the index files, a catch-up, a repair, an expiry. So does a request whose row leaves the cache before its use. That loses nothing. `DeletedNamesTest.briefReadErrorDuringAMergeKeepsTheServerRunning` is expected to fail.
+- **Later:** [Background work](read-errors-in-background-work.md) survives such errors too.
 - **Cost:** Nothing for a replica without such names. Otherwise one more hash and probe for each request and replicated record. The cache has 2,048 rows for each partition.
 - **Test:** `UnreadableDeletedNamesScenarioTest`.

@@ -236,7 +236,10 @@ final class Learner implements ReplicaRole {
     }
 
     private void onPage(Peer source, @Nullable ChangePage page) {
-      if (closed || page == null || !checkIndexCapacity(page)) {
+      if (closed
+          || page == null
+          || !storage.tryLoadLogStates(page.changes())
+          || !checkIndexCapacity(page)) {
         finish(false);
         return;
       }

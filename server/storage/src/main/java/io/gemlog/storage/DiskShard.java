@@ -194,6 +194,12 @@ final class DiskShard implements ShardStorage {
     return state.logs.tryLoadState(name);
   }
 
+  /** Applies the pending commits first, whose reads could displace these states. */
+  @Override
+  public boolean tryLoadLogStates(List<StoredChange> changes) {
+    return getAppliedState().logs.tryLoadStates(changes, stored -> stored.change().name());
+  }
+
   @Override
   public long getLogSequence(LogName name) {
     return getAppliedState().logs.getLastSequence(name);
@@ -363,7 +369,10 @@ final class DiskShard implements ShardStorage {
     queries.submitListing(
         logs,
         new RedundancyCheck(
-            chunks, logs.encodeIndex(), logs::computeFingerprint, propertyLoader.findUsableRuns()),
+            chunks,
+            logs.encodeIndex(),
+            logs::computeFingerprint,
+            propertyLoader.findCompleteRuns()),
         callback);
   }
 

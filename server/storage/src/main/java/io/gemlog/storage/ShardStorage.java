@@ -85,6 +85,9 @@ public interface ShardStorage extends RecordLog {
    */
   boolean tryLoadLogState(LogName name);
 
+  /** Like {@link #tryLoadLogState}, for the logs of any number of {@code changes}. */
+  boolean tryLoadLogStates(List<StoredChange> changes);
+
   @Override
   default boolean tryPrepareCommit(ShardRecord record) {
     if (record.change() instanceof LogChange change && !tryLoadLogState(change.name())) {

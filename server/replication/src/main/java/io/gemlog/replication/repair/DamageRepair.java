@@ -318,6 +318,10 @@ public final class DamageRepair {
 
     private void restorePage(ChangePage page, Runnable readNextPage) {
       ShardStorage storage = replica.getStorage();
+      if (!storage.tryLoadLogStates(page.changes())) {
+        onFailure("a page of deleted names is unreadable");
+        return;
+      }
       // After a salvage, the source may have changes that a partial transfer never supplied here.
       List<StoredChange> changes =
           page.changes().stream()

@@ -156,6 +156,10 @@ public final class PartialRepair implements SegmentCallback {
     if (closed) {
       return;
     }
+    if (!replica.getStorage().tryLoadLogStates(changes)) {
+      retryFetch();
+      return;
+    }
     replica
         .getStorage()
         .selectMissingChanges(

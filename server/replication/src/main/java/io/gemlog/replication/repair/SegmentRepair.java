@@ -143,7 +143,7 @@ final class SegmentRepair {
     }
 
     private void onPage(@Nullable ChangePage page) {
-      if (isCancelled() || page == null) {
+      if (isCancelled() || page == null || !storage.tryLoadLogStates(page.changes())) {
         finish();
         return;
       }

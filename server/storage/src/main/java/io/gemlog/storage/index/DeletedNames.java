@@ -94,8 +94,12 @@ public record DeletedNames(
     Extent extent = pages.get(index).extent;
     try {
       return new ByteReader(extent.readBytes(fileName, file, cached));
-    } catch (CorruptFileException | UnreadableFileException _) {
-      return new ByteReader(getCopy(extent).readBytes(fileName, file, cached));
+    } catch (CorruptFileException | UnreadableFileException first) {
+      try {
+        return new ByteReader(getCopy(extent).readBytes(fileName, file, cached));
+      } catch (CorruptFileException _) {
+        throw first; // An unreadable copy may still be intact.
+      }
     }
   }
 

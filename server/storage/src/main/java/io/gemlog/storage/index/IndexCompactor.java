@@ -4,6 +4,7 @@ import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
 import io.gemlog.storage.checkpoint.Checkpoint;
 import io.gemlog.storage.checkpoint.Store;
+import io.gemlog.storage.io.UnreadableFileException;
 import io.gemlog.storage.merge.SpaceMonitor;
 import io.gemlog.storage.state.ServerState;
 import java.io.IOException;
@@ -142,10 +143,23 @@ public final class IndexCompactor {
     IndexFile.Builder builder = new IndexFile.Builder(store.directory);
     try {
       return copyIndexes(merge, builder);
+    } catch (UnreadableFileException _) {
+      store.directory.deleteFile(builder.getName());
+      return () -> postponeMerge(merge.checkpoint().indexFiles().getFirst().name());
     } catch (IOException e) {
       store.directory.rethrowUnlessFull(e);
       return abandonOutput(builder);
     }
+  }
+
+  /** The read error may be temporary. If it lasts, the quarantine moves the replicas away. */
+  private void postponeMerge(String unreadableFileName) {
+    evictor.reportUnreadableNames(unreadableFileName);
+    store.workers.scheduleRetry(
+        () -> {
+          merging = false;
+          mergeRequested = true;
+        });
   }
 
   private Runnable abandonOutput(IndexFile.Builder builder) throws IOException {

@@ -84,6 +84,10 @@ public final class NameEvictor {
     }
   }
 
+  void reportUnreadableNames(String fileName) {
+    state.logMemory.reportUnreadableNames(fileName);
+  }
+
   private void freeSlice() {
     for (int count = 0; count < SLICE_LOGS && !pendingEvictions.isEmpty(); count++) {
       Evictions first = pendingEvictions.getFirst();

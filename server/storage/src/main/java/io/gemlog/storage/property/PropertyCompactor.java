@@ -60,8 +60,12 @@ public final class PropertyCompactor {
 
   /** Returns the property runs, or null until they have been rebuilt. */
   @Nullable List<Run> findUsableRuns() {
+    return damaged ? null : findCompleteRuns();
+  }
+
+  @Nullable List<Run> findCompleteRuns() {
     PropertyRuns propertyRuns = store.getCheckpoint().propertyRuns();
-    return propertyRuns.complete() && !damaged ? propertyRuns.runs() : null;
+    return propertyRuns.complete() ? propertyRuns.runs() : null;
   }
 
   /** Records the damage of a run of either kind. */

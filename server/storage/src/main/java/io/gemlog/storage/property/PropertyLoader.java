@@ -62,8 +62,9 @@ public final class PropertyLoader {
     }
   }
 
-  public @Nullable List<Run> findUsableRuns() {
-    return compactor.findUsableRuns();
+  /** Returns the property runs unless some are missing. They may have damaged blocks. */
+  public @Nullable List<Run> findCompleteRuns() {
+    return compactor.findCompleteRuns();
   }
 
   private static Result readProperties(

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * journal/overlapping-corrupt-blocks.md.
  *
  * @param encodedIndex the index at the instant of the query's view
- * @param propertyRuns null if they are unusable, which fails the check of a log that needs them
+ * @param propertyRuns null if they are incomplete, which fails the check of a log that needs them
  */
 public record RedundancyCheck(
     List<Chunk> damagedChunks,

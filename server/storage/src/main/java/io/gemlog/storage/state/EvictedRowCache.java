@@ -5,6 +5,7 @@ import io.gemlog.storage.index.IndexUpdate;
 import io.gemlog.storage.index.NameHasher;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,22 @@ final class EvictedRowCache {
 
   private final LinkedHashMap<Key, Optional<IndexUpdate>> rows = new LinkedHashMap<>();
 
+  /** Caches the rows of all {@code fingerprints}, however many, until another row is read. */
+  void loadRows(long replicaId, DeletedNames names, List<NameHasher.Fingerprint> fingerprints)
+      throws IOException {
+    for (NameHasher.Fingerprint fingerprint : fingerprints) {
+      var _ = findRow(replicaId, names, fingerprint, Math.max(MAX_ROW_COUNT, fingerprints.size()));
+    }
+  }
+
   @Nullable IndexUpdate findRow(
       long replicaId, DeletedNames names, NameHasher.Fingerprint fingerprint) throws IOException {
+    return findRow(replicaId, names, fingerprint, MAX_ROW_COUNT);
+  }
+
+  private @Nullable IndexUpdate findRow(
+      long replicaId, DeletedNames names, NameHasher.Fingerprint fingerprint, int maxRowCount)
+      throws IOException {
     if (!names.mayContainName(fingerprint)) {
       return null;
     }
@@ -28,11 +43,11 @@ final class EvictedRowCache {
     Optional<IndexUpdate> row = rows.get(key);
     if (row == null) {
       row = Optional.ofNullable(names.findRow(fingerprint));
+      while (rows.size() >= maxRowCount) {
+        rows.pollFirstEntry();
+      }
     }
     rows.putLast(key, row);
-    if (rows.size() > MAX_ROW_COUNT) {
-      rows.pollFirstEntry();
-    }
     return row.orElse(null);
   }
 }

@@ -29,8 +29,8 @@ public final class LogMemory {
   private static final int FILTER_DIVISOR = 16;
 
   final EvictedRowCache evictedRows = new EvictedRowCache();
-  Consumer<String> readFailureListener = _ -> {};
 
+  private Consumer<String> readFailureListener = _ -> {};
   private final MemoryAccount index;
   private final long maxDeletedBytes;
   private long deletedLogCount;
@@ -46,6 +46,10 @@ public final class LogMemory {
   /** {@code listener} gets the name of a file in which a page of deleted names is unreadable. */
   public void setReadFailureListener(Consumer<String> listener) {
     readFailureListener = listener;
+  }
+
+  public void reportUnreadableNames(String fileName) {
+    readFailureListener.accept(fileName);
   }
 
   public MemoryAccount index() {
@@ -85,9 +89,14 @@ public final class LogMemory {
     if (index.getUsedBytes() < index.getLimitBytes()) {
       return IndexSpace.AMPLE;
     }
-    return exceedsReserve(index.getLimitBytes(), SUMMARY_RESERVE_DIVISOR)
-        ? IndexSpace.EXHAUSTED
-        : IndexSpace.FULL;
+    long excessBytes = index.getUsedBytes() - index.getLimitBytes();
+    long summaryBytes = index.getLimitBytes() / SUMMARY_RESERVE_DIVISOR;
+    if (excessBytes <= summaryBytes) {
+      return IndexSpace.FULL;
+    }
+    return excessBytes - summaryBytes > index.getLimitBytes() / IndexSpace.PREFIX_RESERVE_DIVISOR
+        ? IndexSpace.OVERFULL
+        : IndexSpace.EXHAUSTED;
   }
 
   /** Returns the part of the index's memory that the logs leave to the {@link DirectoryCache}. */
@@ -100,11 +109,7 @@ public final class LogMemory {
   }
 
   boolean exceedsTransferReserve() {
-    return exceedsReserve(
-        Math.max(index.getLimitBytes(), recoveredIndexBytes), TRANSFER_RESERVE_DIVISOR);
-  }
-
-  private boolean exceedsReserve(long baseBytes, int divisor) {
-    return index.getUsedBytes() - baseBytes > index.getLimitBytes() / divisor;
+    long baseBytes = Math.max(index.getLimitBytes(), recoveredIndexBytes);
+    return index.getUsedBytes() - baseBytes > index.getLimitBytes() / TRANSFER_RESERVE_DIVISOR;
   }
 }

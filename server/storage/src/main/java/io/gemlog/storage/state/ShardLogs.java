@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,18 +158,27 @@ public final class ShardLogs {
   /** Implements {@link ShardStorage#tryLoadLogState}. */
   public boolean tryLoadState(LogName name) {
     hasher.cacheFingerprint(name);
+    return shared.deletedNames == null || tryLoadStates(List.of(name), Function.identity());
+  }
+
+  /** Reads the states of the evicted names of {@code items}. Returns false if the disk fails. */
+  public <T> boolean tryLoadStates(List<T> items, Function<T, LogName> getName) {
     DeletedNames deletedNames = shared.deletedNames;
     if (deletedNames == null) {
       return true;
     }
-    NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(name);
-    try {
+    List<NameHasher.Fingerprint> unindexed = new ArrayList<>(0);
+    for (T item : items) {
+      NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(getName.apply(item));
       if (index.getSequence(index.findSlot(fingerprint)) == 0) {
-        var _ = memory.evictedRows.findRow(replicaId, deletedNames, fingerprint);
+        unindexed.add(fingerprint);
       }
+    }
+    try {
+      memory.evictedRows.loadRows(replicaId, deletedNames, unindexed);
       return true;
     } catch (IOException _) {
-      memory.readFailureListener.accept(deletedNames.fileName());
+      memory.reportUnreadableNames(deletedNames.fileName());
       return false;
     }
   }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriterFence;
+import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.storage.NameRange;
 import io.gemlog.storage.ReadCounter;
 import io.gemlog.storage.ShardStorage;
@@ -122,9 +125,6 @@ final class DeletedNamesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a merge of the index files has no way to fail but to stop the server",
-      withExceptions = AssertionError.class)
   void briefReadErrorDuringAMergeKeepsTheServerRunning() {
     deleteLogs(0, NAME_COUNT);
     fixture.commitReset(getName(NAME_COUNT), LogState.ofDeleted(NAME_COUNT));
@@ -133,6 +133,43 @@ final class DeletedNamesTest {
     fixture.simulation.runFor(Duration.ofSeconds(3));
 
     assertThat(fixture.machine.isRunning()).as("server runs").isTrue();
+    fixture.disk.setAllReadsFailing(false);
+    fixture.waitUntil(() -> getIndexBytes() == 0);
+    assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
+    assertDeleted(0, NAME_COUNT + 1);
+  }
+
+  @Test
+  void loadedStatesOfALargePageNeedNoFurtherRead() {
+    int nameCount = 3 * NAME_COUNT;
+    deleteLogs(0, nameCount);
+    ShardStorage shard = fixture.storage.openShard(0);
+    List<StoredChange> page =
+        IntStream.range(0, nameCount)
+            .mapToObj(index -> new StoredChange(1, LogChange.Reset.ofDelete(getName(index), 0)))
+            .toList();
+    fixture.disk.setAllReadsFailing(true);
+    assertThat(shard.tryLoadLogStates(page)).isFalse();
+    fixture.disk.setAllReadsFailing(false);
+
+    assertThat(shard.tryLoadLogStates(page)).isTrue();
+
+    fixture.disk.setAllReadsFailing(true);
+    assertDeleted(0, nameCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the state of a name that has left the cache since its admission cannot be refused",
+      withExceptions = NodeFailureException.class)
+  void admittedNameStaysReadableAfterManyOthers() {
+    deleteLogs(0, 3 * NAME_COUNT);
+    ShardStorage shard = fixture.storage.openShard(0);
+    IntStream.range(0, 3 * NAME_COUNT).forEach(index -> shard.tryLoadLogState(getName(index)));
+
+    fixture.disk.setAllReadsFailing(true);
+
+    assertDeleted(0, 1);
   }
 
   @Test

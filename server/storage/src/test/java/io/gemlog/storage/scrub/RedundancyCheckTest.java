@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LostEntries;
+import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.ShardStorage.DamagedRange;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A damaged chunk with every kind of change, of which all or all but one are restored. */
 class RedundancyCheckTest {
@@ -32,7 +35,7 @@ class RedundancyCheckTest {
               .with(StorageSettings.BLOCK_SIZE, "1KiB")
               .with(StorageSettings.SCRUB_INTERVAL, "1s"));
   private final List<StoredChange> changes = new ArrayList<>();
-  private final ShardStorage shard;
+  private ShardStorage shard;
 
   /** The sequence of each change is given beside it. */
   RedundancyCheckTest() {
@@ -88,6 +91,41 @@ class RedundancyCheckTest {
   @Test
   void obsoleteChangesMayBeMissing() {
     assertThat(checkAfterRestoring(omitSequences(5L, 9L))).isTrue();
+  }
+
+  /** No rebuild of the property runs starts before the repair. */
+  @Test
+  void damagedPropertiesOfAnotherShardDoNotPreventTheProof() {
+    LogName other = LogName.of("other");
+    ShardStorage otherShard = fixture.storage.openShard(1);
+    var update = new WriteOperation.Append(EntryBatch.EMPTY, LogProperties.of(Map.of("a", "b")));
+    otherShard.appendRecord(
+        new ShardRecord(1, 1, null, update.toChange(other, LogState.NEVER_WRITTEN, 0)));
+    otherShard.commitNextRecord();
+    List<String> earlier = fixture.listFiles(DataDirectory.PROPERTIES_PREFIX);
+    fixture.storage.dropShard(2); // A flush follows.
+    fixture.runBackgroundWork();
+    List<String> added = new ArrayList<>(fixture.listFiles(DataDirectory.PROPERTIES_PREFIX));
+    added.removeAll(earlier);
+    fixture.disk.flipBit(added.getFirst(), 0);
+    fixture.runBackgroundWork();
+
+    assertThat(checkAfterRestoring(changes)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without property runs, nothing shows that no update of a property is missing",
+      withExceptions = AssertionError.class)
+  void chunkIsRedundantWithoutPropertyRuns() {
+    fixture.stop();
+    String properties = fixture.listFiles(DataDirectory.PROPERTIES_PREFIX).getFirst();
+    fixture.disk.flipBit(properties, Byte.SIZE * fixture.disk.getFileSize(properties) - 1);
+    fixture.start();
+    shard = fixture.storage.openShard(0);
+    fixture.waitUntil(() -> !shard.getDamagedRanges().isEmpty());
+
+    assertThat(checkAfterRestoring(changes)).isTrue();
   }
 
   /** A learner that already has the removed entry would keep it. */

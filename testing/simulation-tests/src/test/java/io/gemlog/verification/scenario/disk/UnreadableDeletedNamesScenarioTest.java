@@ -3,6 +3,7 @@ package io.gemlog.verification.scenario.disk;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.feed.FeedRequest;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.storage.StorageSettings;
@@ -54,6 +55,33 @@ final class UnreadableDeletedNamesScenarioTest extends ShardScenario {
 
     forEachSoleMember(
         () -> assertThat(awaitResult(client.getLastEntryNumber(DELETED_LOG))).isEqualTo(2));
+  }
+
+  @Test
+  void learnerCatchesUpAfterReadErrors() {
+    removeBackup2();
+    awaitResult(recreateLog());
+    restart(backup2);
+    SimulatedProcess process = backup2.getMachine().getProcess();
+    waitUntil(() -> backup2.getMachine().findNode() != null);
+
+    backup2.getDisk().setAllReadsFailing(true);
+    runFor(ofSeconds(5));
+    backup2.getDisk().setAllReadsFailing(false);
+
+    assertThat(process.getFailure()).isNull();
+    waitForMembers(primary, backup1, backup2);
+    forEachSoleMember(
+        () -> assertThat(awaitResult(client.getLastEntryNumber(DELETED_LOG))).isEqualTo(2));
+  }
+
+  @Test
+  void timerOfADeletedLogNeedsNoRead() {
+    updateProperty(LifecycleProperties.TTL_SECONDS, "30");
+    awaitResult(client.delete(LOG));
+    runFor(ofSeconds(28));
+
+    runDuringReadErrors(primary, () -> CompletableFuture.completedFuture(true));
   }
 
   private CompletableFuture<Long> recreateLog() {
