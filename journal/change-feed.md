@@ -55,4 +55,4 @@ The HTTP API reserves memory for a page before it asks the shards, and shortens 
 | Listing of all logs, s | | 13.8, 18.0, 14.9 |
 | Cursor, characters | | 895 to 908 |
 
-The lag's p99 exceeds that of the saves by far, and its cause was not examined. One candidate: a range that has more changes than a probe returns needs a scan, and a consumer runs only four scans at a time.
+The lag's p99 exceeds that of the saves by far, and its cause was not examined. One candidate: a range that has more changes than a probe returns needs a scan, and a consumer runs only four scans at a time. That one [is fixed](feed-lag-behind-scans.md).

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects pages of the change feed. It probes all ranges in parallel, which their primaries answer
- * from memory, and scans a few at a time of those with a larger backlog. A range completes at most
- * one pass for a page, so no log appears twice. Owned by the loop.
+ * from memory. Those with more changes get a large probe, and then a scan, a few at a time. A range
+ * completes at most one pass for a page, so no log appears twice. Owned by the loop.
  */
 abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscription {
   private static final int MAX_RUNNING_PROBES = 1024;
@@ -31,6 +31,11 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
 
   /** A probe asks for at least this many changes, although not all such results fit a page. */
   private static final int MIN_PROBE_CHANGES = 32;
+
+  /** The running large probes ask for as many changes as the small ones can. */
+  private static final int LARGE_PROBE_CHANGES = 256;
+
+  private static final int MAX_RUNNING_LARGE_PROBES = 128;
 
   /** A page is full once its names have this many characters. */
   private static final int MAX_PAGE_CHARACTERS = 256 << 10;
@@ -43,6 +48,7 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
   final ClientEngine engine;
   final FeedRequest request;
   private final Deque<FeedRange> waitingProbes = new ArrayDeque<>();
+  private final Deque<FeedRange> waitingLargeProbes = new ArrayDeque<>();
   private final Deque<FeedRange> waitingScans = new ArrayDeque<>();
   private @Nullable FeedRange firstRange;
   private int rangeCount;
@@ -166,6 +172,17 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
       reservedCount += maxChanges;
       startQuery(waitingScans.removeFirst(), Mode.SCAN, maxChanges, computeQueryDeadline());
     }
+    while (!released
+        && runningProbeCount < MAX_RUNNING_LARGE_PROBES
+        && mayStart(waitingLargeProbes)
+        && getFreeCount() >= LARGE_PROBE_CHANGES) {
+      runningProbeCount++;
+      startQuery(
+          waitingLargeProbes.removeFirst(),
+          Mode.PROBE,
+          LARGE_PROBE_CHANGES,
+          computeQueryDeadline());
+    }
     while (!released && runningProbeCount < MAX_RUNNING_PROBES && mayStart(waitingProbes)) {
       int share = Math.max(request.maxChanges() / rangeCount, MIN_PROBE_CHANGES);
       runningProbeCount++;
@@ -228,11 +245,19 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
     } else if (query.mode == Mode.PROBE
         && (result.needsScan() || result.changes().size() > getFreeCount())) {
       setUpToDate(range, false);
-      waitingScans.addLast(range);
+      (needsLargeProbe(query, result) ? waitingLargeProbes : waitingScans).addLast(range);
     } else {
       addResult(range, result);
     }
     handleProgress();
+  }
+
+  /** A scan reserves a part of the page, so large probes help only if they are smaller. */
+  private boolean needsLargeProbe(FeedQuery probe, FeedResult result) {
+    return request.maxChanges() > MAX_RUNNING_SCANS * LARGE_PROBE_CHANGES
+        && (result.needsScan()
+            ? probe.maxChanges < LARGE_PROBE_CHANGES
+            : result.changes().size() <= LARGE_PROBE_CHANGES);
   }
 
   /** Continues in the part of a range that a split has moved, without a second pass for a page. */
@@ -318,12 +343,14 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
 
   /** Returns whether the page is full, or has all that the queued ranges can add. */
   final boolean isPageComplete() {
-    boolean full = getFreeCount() <= 0 && runningScanCount == 0;
+    int neededCount = waitingLargeProbes.isEmpty() ? 1 : LARGE_PROBE_CHANGES;
+    boolean full = getFreeCount() < neededCount && runningScanCount == 0;
     return rangeCount > 0
         && unstartedCount == 0
         && (full
             || (runningProbeCount + runningScanCount == 0
                 && waitingProbes.isEmpty()
+                && waitingLargeProbes.isEmpty()
                 && waitingScans.isEmpty()));
   }
 
@@ -367,6 +394,7 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
       }
       firstRange = null;
       waitingProbes.clear();
+      waitingLargeProbes.clear();
       waitingScans.clear();
       changes = List.of();
       engine.inbox.releaseRequest(this);

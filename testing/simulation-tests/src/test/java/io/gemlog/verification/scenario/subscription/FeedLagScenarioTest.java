@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each request of a feed's consumer takes 100 ms, as in the queue of a saturated server, while logs
@@ -51,9 +50,6 @@ final class FeedLagScenarioTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a shard with more changes than a probe returns needs a scan, and four run at a time",
-      withExceptions = AssertionError.class)
   void manyChangesPerShardArriveWithinTenRoundTrips() {
     assertThat(measureLag(/* logCount= */ 64 * SHARD_COUNT)).isLessThan(MAX_LAG);
   }
