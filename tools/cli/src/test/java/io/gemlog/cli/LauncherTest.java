@@ -3,6 +3,8 @@ package io.gemlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,23 @@ final class LauncherTest {
     assertThat(runLauncher(launcher, "controller", /* coreCount= */ 1))
         .doesNotContain("single-core");
     assertThat(runLauncher(launcher, "server", /* coreCount= */ 2)).doesNotContain("single-core");
+  }
+
+  @Test
+  void commandWithoutHeapDoesNotExitLikeAConflict() throws Exception {
+    Path input = Files.write(directory.resolve("input"), new byte[9 << 20]);
+    String launcher = CommandResult.installLauncher(directory).toString();
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String bootstrap = "--bootstrap=localhost:" + server.getLocalPort();
+      var builder = new ProcessBuilder("bash", launcher, "append", "log", bootstrap);
+      builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+      builder.environment().put("GEMLOG_JAVA_OPTIONS", "-Xmx16m");
+
+      CommandResult result = CommandResult.runProcess(builder.redirectInput(input.toFile()));
+
+      assertThat(result.exitStatus()).isEqualTo(137);
+      assertThat(result.error()).contains("OutOfMemoryError");
+    }
   }
 
   private void writeProgram(String name, String command) throws IOException {
