@@ -1,5 +1,6 @@
 package io.gemlog.backup;
 
+import io.gemlog.backup.RestoreMarker.Stage;
 import io.gemlog.client.BackupClient;
 import io.gemlog.client.NamePage;
 import io.gemlog.client.admin.AdminClient;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Writes a snapshot to an empty cluster, which may have any number of shards. */
+/** Writes a snapshot to an empty cluster with any number of shards, or continues doing so. */
 public record BackupRestore(
     BackupClient client,
     AdminConnector adminConnector,
@@ -28,27 +29,54 @@ public record BackupRestore(
           "the backup is of clusterId=%s; restore it to a cluster with a new cluster-id, which old clients refuse"
               .formatted(snapshot.clusterId()));
     }
+    var marker = new RestoreMarker(adminConnector, snapshot);
+    // After the confirmation, applications may have changed the logs.
+    Stage stage = client.awaitsCursorReset() ? marker.readStage() : Stage.NONE;
+    if (stage == Stage.NONE) {
+      beginRestore(cluster, marker);
+    }
+    if (stage != Stage.RULES) {
+      restoreLogs(snapshot, /* continuing= */ stage == Stage.LOGS);
+      marker.writeStage(Stage.RULES);
+    }
+    importLosses(snapshot);
+    importRules(snapshot.rules());
+    marker.writeStage(Stage.NONE);
+    if (stage != Stage.NONE) {
+      // It has taken each conflict for a write of an earlier attempt.
+      Progress compared = stage == Stage.RULES ? progress : new Progress();
+      new BackupVerification(directory, snapshot, compared).verifyCluster(client, adminConnector);
+    }
+    progress.checkSnapshotsExported("everything else is restored");
+  }
+
+  private void beginRestore(NamePage cluster, RestoreMarker marker)
+      throws IOException, InterruptedException {
     if (NameScanner.countNames(client, cluster.shardMap(), 1) > 0) {
       throw new IOException(
-          "clusterId=%s is not empty; restore to a cluster that has never been written"
+          "clusterId=%s is not empty, and has no unfinished restore of this snapshot; restore to a cluster that has never been written"
               .formatted(cluster.clusterId()));
     }
     try (AdminClient admin = adminConnector.connectAdmin()) {
       admin.requireCursorReset().join();
     }
+    marker.writeStage(Stage.LOGS);
+  }
+
+  private void restoreLogs(Snapshot snapshot, boolean continuing)
+      throws IOException, InterruptedException {
     AtomicLong reservedGapCount = new AtomicLong();
     ByteBudget budget = new ByteBudget();
     CapacityRetry retry = new CapacityRetry();
     progress.runShards(
         snapshot.shards().size(),
         shard -> {
-          var target = new ClusterTarget(client, adminConnector, budget, reservedGapCount, retry);
+          var target =
+              new ClusterTarget(
+                  client, adminConnector, budget, reservedGapCount, retry, continuing);
           new LogRestorer(directory, snapshot, target, progress).restoreShard(shard);
           target.awaitWrites();
         });
-    importLosses(snapshot);
-    importRules(snapshot.rules());
-    progress.checkSnapshotsExported("everything else is restored");
   }
 
   /** Follows the logs, which a quota could refuse. */

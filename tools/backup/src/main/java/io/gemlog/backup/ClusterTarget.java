@@ -1,8 +1,10 @@
 package io.gemlog.backup;
 
 import io.gemlog.client.BackupClient;
+import io.gemlog.client.ConflictException;
 import io.gemlog.client.admin.AdminClient;
 import io.gemlog.protocol.Entry;
+import io.gemlog.protocol.Failures;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.cluster.RecoveryHistory;
@@ -17,6 +19,9 @@ import java.util.function.Supplier;
  * Pipelines the writes of one thread to a cluster. A write that may need capacity in the log index
  * may be repeated, so the log's later writes wait for it. All threads share the constructor's
  * arguments.
+ *
+ * <p>Every attempt of a restore sends the same writes, and the cluster has a prefix of those of
+ * each log. One that it already has either conflicts, or has no effect.
  */
 final class ClusterTarget implements RestoreTarget {
   private final BackupClient client;
@@ -26,7 +31,13 @@ final class ClusterTarget implements RestoreTarget {
   private final CapacityRetry retry;
   private final RequestWindow window = new RequestWindow();
 
+  /** Whether an earlier attempt has written some of the logs. */
+  private final boolean continuing;
+
   private String currentLog = "";
+
+  /** The current log's last entry number in the cluster, as far as a conflict has shown it. */
+  private AtomicLong storedEntryNumber = new AtomicLong();
 
   /** Whether the previous write imported entries to the current log, which therefore exists. */
   private boolean importingEntries;
@@ -39,7 +50,9 @@ final class ClusterTarget implements RestoreTarget {
       AdminConnector adminConnector,
       ByteBudget budget,
       AtomicLong reservedGapCount,
-      CapacityRetry retry) {
+      CapacityRetry retry,
+      boolean continuing) {
+    this.continuing = continuing;
     this.retry = retry;
     this.client = client;
     this.adminConnector = adminConnector;
@@ -61,12 +74,18 @@ final class ClusterTarget implements RestoreTarget {
   @Override
   public void importEntries(
       String log, long firstEntryNumber, long timestampMillis, List<Entry> entries) {
+    if (log.equals(currentLog)
+        && !entries.isEmpty()
+        && entries.getLast().number() <= storedEntryNumber.get()) {
+      return;
+    }
     List<byte[]> payloads = entries.stream().map(Entry::data).toList();
     long sizeBytes = Entry.getCostBytes(entries);
     Supplier<CompletableFuture<?>> sender =
         () -> client.importEntries(log, firstEntryNumber, timestampMillis, payloads);
     if (importingEntries && log.equals(currentLog)) {
-      window.addRequest(budget.sendRequest(sizeBytes, () -> sendPipelined(sender)), sizeBytes);
+      window.addRequest(
+          budget.sendRequest(sizeBytes, () -> skipConflict(sendPipelined(sender))), sizeBytes);
     } else {
       sendRepeatably(log, sizeBytes, sender);
     }
@@ -108,9 +127,26 @@ final class ClusterTarget implements RestoreTarget {
 
   private void sendRepeatably(String log, long sizeBytes, Supplier<CompletableFuture<?>> sender) {
     CompletableFuture<?> previous = log.equals(currentLog) ? gate : CompletableFuture.allOf();
+    storedEntryNumber = log.equals(currentLog) ? storedEntryNumber : new AtomicLong();
     currentLog = log;
     importingEntries = false;
-    gate = budget.sendRequest(sizeBytes, () -> previous.thenCompose(_ -> retry.sendWrite(sender)));
+    gate =
+        budget.sendRequest(
+            sizeBytes, () -> skipConflict(previous.thenCompose(_ -> retry.sendWrite(sender))));
     window.addRequest(gate, sizeBytes);
+  }
+
+  private CompletableFuture<?> skipConflict(CompletableFuture<?> write) {
+    AtomicLong stored = storedEntryNumber;
+    return !continuing
+        ? write
+        : write.exceptionallyCompose(
+            failure -> {
+              if (Failures.unwrapFailure(failure) instanceof ConflictException conflict) {
+                stored.accumulateAndGet(conflict.getLastEntryNumber(), Math::max);
+                return CompletableFuture.completedFuture(null);
+              }
+              return CompletableFuture.failedFuture(failure);
+            });
   }
 }

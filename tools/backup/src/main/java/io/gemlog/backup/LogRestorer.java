@@ -79,7 +79,10 @@ record LogRestorer(
 
   /** Follows the entries and snapshots, because a property may close the log or trim it. */
   private void restoreState(String log, LogState state) {
-    WriteCondition complete = WriteCondition.ofLastEntryNumber(state.lastEntryNumber());
+    // The log of an earlier attempt may have expired.
+    var complete =
+        new WriteCondition(
+            state.lastEntryNumber(), WriteCondition.Existence.PRESENT, LogProperties.EMPTY);
     if (!state.exists()) {
       target.deleteLog(log, complete);
     } else if (!state.properties().isEmpty()) {

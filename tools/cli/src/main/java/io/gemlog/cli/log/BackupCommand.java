@@ -96,7 +96,9 @@ public final class BackupCommand {
     }
   }
 
-  @Command(name = "restore", description = "Write a snapshot to a new, empty cluster.")
+  @Command(
+      name = "restore",
+      description = "Write a snapshot to a new, empty cluster, or continue after a failure.")
   static final class Restore extends SnapshotCommand {
     @Override
     Snapshot runOperation(BackupDirectory directory, Progress progress, StandardStreams streams)

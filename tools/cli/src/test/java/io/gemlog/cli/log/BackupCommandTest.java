@@ -69,6 +69,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -320,6 +321,88 @@ class BackupCommandTest {
 
     assertThat(export.get().countLogs()).isEqualTo(logs.size());
     runBackup(source, "verify", "--compare").assertSuccess();
+  }
+
+  /** Each attempt fails at a later write, until one has none left. */
+  @Test
+  void restoreContinuesAfterAFailureAtAnyWrite() throws Exception {
+    for (String log : List.of("doc", "deleted", "recreated-empty")) {
+      client.append(log, encode("predecessor")).join();
+      client.delete(log).join();
+    }
+    client.append("doc", encode("a")).join();
+    client.append("doc", new byte[2 << 20]).join();
+    client.append("doc", new byte[2 << 20]).join();
+    client.putSnapshot("doc", LogCursor.ofEntryNumber(2), encode("a")).join();
+    client.putNamedSnapshot("doc", "kept", LogCursor.ofEntryNumber(3), encode("ab")).join();
+    for (String log : List.of("doc", "recreated-empty")) {
+      client.appendBatchIf(log, WriteCondition.NONE, List.of(), CLOSED).join();
+    }
+    client.fence("doc").join();
+    client.fence("absent").join();
+    runBackup(source, "export").assertSuccess();
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target = startCluster(1, 3);
+
+    int failureCount = 0;
+    while (!tryRestore(target, /* maxWriteCount= */ failureCount + 1)) {
+      failureCount++;
+      if (failureCount == 5) {
+        runBackup(target, "restore", "--snapshot=1").assertFailure(1, "is not empty");
+      }
+    }
+
+    assertThat(failureCount).isGreaterThan(10);
+    runBackup(target, "verify", "--compare").assertSuccess();
+    runBackup(target, "restore").assertFailure(1, "is not empty");
+    try (AdminClient admin = connectAdmin(target)) {
+      assertThat(admin.getTenants().listRules().join()).isEmpty();
+    }
+  }
+
+  @Test
+  void continuedRestoreReportsAForeignWriteAndRespectsAConfirmation() throws Exception {
+    IntStream.range(0, 20).forEach(index -> client.append("log/" + index, encode("a")).join());
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target = startCluster(1, 1);
+    assertThat(tryRestore(target, /* maxWriteCount= */ 3)).isFalse();
+    BackupClient application = connect(target);
+    IntStream.range(0, 20).forEach(index -> application.append("log/" + index, encode("b")).join());
+
+    try (AdminClient admin = connectAdmin(target)) {
+      admin.confirmCursorReset().join();
+      while (application.awaitsCursorReset()) {
+        Thread.sleep(10);
+      }
+      runBackup(target, "restore").assertFailure(1, "is not empty");
+      admin.requireCursorReset().join();
+      while (!application.awaitsCursorReset()) {
+        Thread.sleep(10);
+      }
+    }
+
+    runBackup(target, "restore").assertFailure(1, "log=log/");
+  }
+
+  /** Returns false if the restore needs more than {@code maxWriteCount} writes. */
+  private boolean tryRestore(LocalCluster target, int maxWriteCount) throws Exception {
+    BackupDirectory files = new BackupDirectory(backup);
+    AtomicInteger writeCount = new AtomicInteger();
+    try (BackupClient direct = connect(target)) {
+      BackupClient failing =
+          createProxy(
+              (_, method, arguments) ->
+                  method.getName().matches("import.*|appendBatchIf|deleteIf|claimWriterEpoch")
+                          && writeCount.incrementAndGet() > maxWriteCount
+                      ? CompletableFuture.failedFuture(new IOException("injected failure"))
+                      : method.invoke(direct, arguments));
+      new BackupRestore(failing, () -> connectAdmin(target), files, new Progress())
+          .restoreSnapshot(files.readLatestSnapshot());
+      return true;
+    } catch (IOException e) {
+      assertThat(e).hasMessage("injected failure");
+      return false;
+    }
   }
 
   private BackupClient createProxy(InvocationHandler handler) {
