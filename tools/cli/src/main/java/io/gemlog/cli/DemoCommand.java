@@ -28,10 +28,6 @@ final class DemoCommand extends Subcommand {
   private static final int DOCUMENT_COUNT = 30;
   private static final int SUBSCRIBERS_PER_DOCUMENT = 2;
   private static final int EDITS_PER_SECOND = 1500;
-
-  /** On a slow machine the editors wait. With a growing backlog, the client would reject edits. */
-  private static final int PIPELINE_DEPTH = 16;
-
   private static final Duration WARM_UP = Duration.ofSeconds(3);
   private static final Duration PHASE = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -92,8 +88,7 @@ final class DemoCommand extends Subcommand {
     return TraceReplay.start(
         GemlogClient.builder(cluster.getBootstrapAddresses()).timeout(TIMEOUT),
         traces,
-        new TraceReplay.Options(
-            DOCUMENT_COUNT, SUBSCRIBERS_PER_DOCUMENT, EDITS_PER_SECOND, PIPELINE_DEPTH));
+        new TraceReplay.Options(DOCUMENT_COUNT, SUBSCRIBERS_PER_DOCUMENT, EDITS_PER_SECOND));
   }
 
   private static void reportResult(StandardStreams streams, RunResult result) throws IOException {

@@ -1,6 +1,9 @@
 package io.gemlog.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.gemlog.cli.admin.AdminDescribeCommand;
+import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ClientBuilder;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
@@ -12,11 +15,14 @@ import io.gemlog.cluster.NodeId;
 import io.gemlog.cluster.TemporaryCluster;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.Partitions;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -33,6 +39,8 @@ public final class ClusterExtension
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private static final int PRINTED_LOG_LINES = 30;
+  private static final int MAX_ATTEMPTS = 3;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final int serverCount;
   private final int controllerCount;
@@ -51,7 +59,8 @@ public final class ClusterExtension
 
   /**
    * Returns options under which neither a drill nor a stall of a busy machine removes a member, for
-   * tests that assert a copy count or select members. A killed server is still removed at once.
+   * a test whose requests must reach one primary throughout. Another test must cover its subject
+   * under the default settings. A killed server is still removed at once.
    */
   public static LaunchOptions createStallTolerantOptions() {
     LaunchOptions options = new LaunchOptions();
@@ -76,13 +85,64 @@ public final class ClusterExtension
     return GemlogClient.builder(getCluster().getBootstrapAddresses()).timeout(TIMEOUT);
   }
 
+  public ShardConfiguration getConfiguration(String log) throws IOException {
+    try (AdminClient admin = getCluster().connectAdmin(TIMEOUT)) {
+      return AdminDescribeCommand.getConfiguration(admin, LogName.of(log));
+    }
+  }
+
   /** Returns the members of the log's shard, primary first. */
   public List<LocalNode> getMembers(String log) throws IOException {
-    try (AdminClient admin = getCluster().connectAdmin(TIMEOUT)) {
-      return AdminDescribeCommand.getConfiguration(admin, LogName.of(log)).members().stream()
-          .map(member -> getCluster().getServer(Partitions.getServerId(member.serverId())))
-          .toList();
+    return findServers(getConfiguration(log));
+  }
+
+  /**
+   * Like {@link #getMembers}, once the shard has three. A stall of a busy machine can remove one
+   * for a moment.
+   */
+  public List<LocalNode> waitForThreeMembers(String log) throws IOException, InterruptedException {
+    return findServers(waitForFullConfiguration(log));
+  }
+
+  /**
+   * Checks that {@code append} gets three copies in a configuration of three members. It is
+   * repeated only if a stall has changed the configuration meanwhile.
+   */
+  public Acknowledgment appendWithThreeCopies(
+      String log, Supplier<CompletableFuture<Acknowledgment>> append)
+      throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      long version = waitForFullConfiguration(log).version();
+      Acknowledgment acknowledgment = append.get().join();
+      if (acknowledgment.copyCount() == 3
+          || attempt == MAX_ATTEMPTS
+          || getConfiguration(log).version() == version) {
+        assertThat(acknowledgment.copyCount()).isEqualTo(3);
+        return acknowledgment;
+      }
     }
+  }
+
+  /** Waits until every shard is on its targets. */
+  public void waitUntilSettled() throws IOException {
+    getCluster().waitUntilSettled(LocalCluster.DEFAULT_HEALTH_TIMEOUT);
+  }
+
+  private ShardConfiguration waitForFullConfiguration(String log)
+      throws IOException, InterruptedException {
+    while (true) {
+      ShardConfiguration configuration = getConfiguration(log);
+      if (configuration.members().size() == 3 && configuration.witnesses().isEmpty()) {
+        return configuration;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private List<LocalNode> findServers(ShardConfiguration configuration) {
+    return configuration.members().stream()
+        .map(member -> getCluster().getServer(Partitions.getServerId(member.serverId())))
+        .toList();
   }
 
   /** Returns {@code arguments} with the option that selects this cluster. */
@@ -104,7 +164,7 @@ public final class ClusterExtension
   public void waitForStatus(String regex) throws InterruptedException {
     Pattern pattern = Pattern.compile(regex);
     while (!pattern.matcher(runCommand("admin", "status").assertSuccess()).find()) {
-      Thread.sleep(Duration.ofMillis(200));
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 
@@ -123,7 +183,7 @@ public final class ClusterExtension
       node.resume();
     }
     getCluster().start();
-    getCluster().waitUntilSettled(LocalCluster.DEFAULT_HEALTH_TIMEOUT);
+    waitUntilSettled();
   }
 
   @Override

@@ -106,9 +106,10 @@ public final class FailureBenchmark {
       throws IOException, InterruptedException {
     int faultyServerId = 1 + Math.floorMod(seed, workload.cluster().servers());
     try (FailureRun run =
-        new FailureRun(cluster, workload, load, options.dataBytes(), faultyServerId)) {
+        new FailureRun(
+            cluster, workload, load, options.dataBytes(), faultyServerId, options.timeline())) {
       scenario.getScript().injectFaults(run);
-      FailureRun.Result result = run.verifyAnswers(options.timeline());
+      FailureRun.Result result = run.verifyAnswers();
       if (options.logDirectory() != null) {
         Files.write(createLogDirectory(number).resolve("slow-saves.log"), run.describeSlowSaves());
       }

@@ -15,6 +15,7 @@ import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.protocol.cluster.ClusterView;
+import io.gemlog.protocol.cluster.Partitions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +40,8 @@ final class FailureRun implements AutoCloseable {
   static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration BASELINE_DURATION = Duration.ofSeconds(5);
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration HANDOFF_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration SLOW_SAVE_THRESHOLD = Duration.ofMillis(30);
@@ -61,6 +65,7 @@ final class FailureRun implements AutoCloseable {
   /** The server to which a fault of one server happens. */
   final LocalNode faultyServer;
 
+  private final boolean traced;
   private final Metrics metrics;
   private final MembershipMonitor monitor;
   private final Map<Figure, Double> figures = new EnumMap<>(Figure.class);
@@ -69,12 +74,18 @@ final class FailureRun implements AutoCloseable {
   private ClusterView viewBeforeFault = new ClusterView();
 
   FailureRun(
-      LocalCluster cluster, Workload workload, Load generator, long dataBytes, int faultyServerId)
+      LocalCluster cluster,
+      Workload workload,
+      Load generator,
+      long dataBytes,
+      int faultyServerId,
+      boolean traced)
       throws IOException {
     this.cluster = cluster;
     this.workload = workload;
     this.generator = generator;
     this.dataBytes = dataBytes;
+    this.traced = traced;
     faultyServer = cluster.getServer(faultyServerId);
     metrics = generator.getMetrics();
     client = cluster.createClientBuilder().build();
@@ -98,8 +109,27 @@ final class FailureRun implements AutoCloseable {
     monitor.takeReconfigurationCount();
     phaseStartNanos.add(System.nanoTime());
     Thread.sleep(BASELINE_DURATION);
-    viewBeforeFault = monitor.getView();
+    if (traced) {
+      viewBeforeFault = waitForPrimaryOnFaultyServer();
+    }
     beginNextPhase();
+  }
+
+  /**
+   * A needless suspension takes all primaries from a server, and would leave no takeover to trace.
+   */
+  private ClusterView waitForPrimaryOnFaultyServer() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + HANDOFF_TIMEOUT.toNanos();
+    while (true) {
+      ClusterView view = admin.getView().exceptionally(_ -> monitor.getView()).join();
+      if (System.nanoTime() >= deadlineNanos
+          || IntStream.range(0, view.getShardCount())
+              .map(shard -> Partitions.getServerId(view.getShard(shard).getPrimary().serverId()))
+              .anyMatch(serverId -> serverId == faultyServer.getId().number())) {
+        return view;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
   }
 
   void beginNextPhase() {
@@ -171,7 +201,7 @@ final class FailureRun implements AutoCloseable {
   }
 
   /** Ends the run, and reads back everything that the load has written. */
-  Result verifyAnswers(boolean traced) throws IOException, InterruptedException {
+  Result verifyAnswers() throws IOException, InterruptedException {
     long endNanos = phaseStartNanos.size() > 2 ? phaseStartNanos.get(2) : System.nanoTime();
     endLoad();
     RunResult result =

@@ -95,10 +95,20 @@ public final class Timeline {
   private void putStep(
       String prefix, Step step, ClusterView view, Predicate<ShardConfiguration> affected) {
     Map<Integer, Long> nanosByShard = new HashMap<>();
+    Map<Integer, Long> receivedNanosByShard = new HashMap<>();
+    for (TraceEvent event : selectEvents(EventType.RECEIVED)) {
+      if (event.value() > view.getShard(event.subject()).version()) {
+        receivedNanosByShard.putIfAbsent(event.subject(), event.nanos());
+      }
+    }
     for (TraceEvent event : selectEvents(step.type())) {
       ShardConfiguration shard = view.getShard(event.subject());
-      if (affected.test(shard)
-          && (event.value() == 0 || event.value() >= shard.version() + step.versionOffset())) {
+      // An event without a version can be the last of an earlier change, such as a drill.
+      boolean followsFault =
+          event.value() == 0
+              ? event.nanos() >= receivedNanosByShard.getOrDefault(event.subject(), Long.MAX_VALUE)
+              : event.value() >= shard.version() + step.versionOffset();
+      if (affected.test(shard) && followsFault) {
         nanosByShard.putIfAbsent(event.subject(), event.nanos() - startNanos);
       }
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The replay of one trace into one log. The writer thread alone calls {@link #appendNext}. */
 final class LogReplay {
+  private static final int MAX_PIPELINE_DEPTH = 256;
   private static final int READ_PAGE_ENTRIES = 10_000;
 
   private final FullDriver driver;
@@ -65,8 +66,8 @@ final class LogReplay {
     return failed || sentCount == dueNanos.length;
   }
 
-  boolean canAppend(int pipelineDepth) {
-    return !isSendingFinished() && sentCount - completedCount.get() < pipelineDepth;
+  boolean canAppend() {
+    return !isSendingFinished() && sentCount - completedCount.get() < MAX_PIPELINE_DEPTH;
   }
 
   /** Returns whether no answer and no delivery is outstanding. */

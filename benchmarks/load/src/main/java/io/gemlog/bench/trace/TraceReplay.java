@@ -41,26 +41,17 @@ public final class TraceReplay implements AutoCloseable {
    *
    * @param logCount log {@code i} gets trace {@code i} modulo the number of traces
    * @param rate appends per second over all logs, or 0 for as fast as the pipelines allow
-   * @param pipelineDepth the most incomplete appends of one log
    */
-  public record Options(int logCount, int subscribersPerLog, double rate, int pipelineDepth) {
-    private static final int DEFAULT_PIPELINE_DEPTH = 256;
-
-    public Options(int logCount, int subscribersPerLog, double rate) {
-      this(logCount, subscribersPerLog, rate, DEFAULT_PIPELINE_DEPTH);
-    }
-
+  public record Options(int logCount, int subscribersPerLog, double rate) {
     public Options {
       checkArgument(logCount > 0, "logCount=%d is not positive", logCount);
       checkArgument(subscribersPerLog >= 0, "subscribersPerLog=%d is negative", subscribersPerLog);
       checkArgument(rate >= 0, "rate=%s is negative", rate);
-      checkArgument(pipelineDepth > 0, "pipelineDepth=%d is not positive", pipelineDepth);
     }
   }
 
   private final FullDriver driver;
   private final double rate;
-  private final int pipelineDepth;
   private final Metrics metrics = new Metrics();
   private final Findings violations = new Findings();
   private final String logPrefix = "trace/" + UUID.randomUUID() + "/";
@@ -87,7 +78,6 @@ public final class TraceReplay implements AutoCloseable {
   private TraceReplay(FullDriver driver, List<EditingTrace> traces, Options options) {
     this.driver = driver;
     rate = options.rate();
-    pipelineDepth = options.pipelineDepth();
     for (int index = 0; index < options.logCount(); index++) {
       EditingTrace trace = traces.get(index % traces.size());
       String name = logPrefix + index;
@@ -166,7 +156,7 @@ public final class TraceReplay implements AutoCloseable {
     while (!stopped && !unfinished.isEmpty()) {
       long previousCount = sentCount;
       for (LogReplay log : unfinished) {
-        if (log.canAppend(pipelineDepth)) {
+        if (log.canAppend()) {
           long dueNanos =
               rate == 0 ? System.nanoTime() : startNanos + (long) (sentCount * 1e9 / rate);
           while (dueNanos - System.nanoTime() > 0) {

@@ -26,9 +26,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class DescriptorLimitAcceptanceTest {
   private static final int DESCRIPTOR_LIMIT = 1024;
 
-  @RegisterExtension
-  static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
 
   @Test
   void idleConnectionsLeaveDescriptorsForNewSegments() throws IOException, InterruptedException {
@@ -50,7 +48,7 @@ final class DescriptorLimitAcceptanceTest {
       }
 
       for (int index = 0; index < 20; index++) {
-        assertThat(client.append("log", new byte[1 << 20]).join().copyCount()).isEqualTo(3);
+        CLUSTER.appendWithThreeCopies("log", () -> client.append("log", new byte[1 << 20]));
       }
     } finally {
       for (RawConnection connection : connections) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.cli.ClusterExtension;
 import io.gemlog.cli.HttpApi;
+import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.runtime.security.AccessToken;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class MonitoringAcceptanceTest {
   @RegisterExtension
   static final ClusterExtension CLUSTER =
-      new ClusterExtension(1, 1, ClusterExtension.createStallTolerantOptions().enableSecurity());
+      new ClusterExtension(1, 1, new LaunchOptions().enableSecurity());
 
   private final LocalCluster cluster = CLUSTER.getCluster();
   private final HttpApi server = HttpApi.connectSecurely(cluster, HttpClient.Version.HTTP_1_1);

@@ -8,6 +8,7 @@ import io.gemlog.cli.CommandResult;
 import io.gemlog.cli.HttpApi;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
+import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId.Role;
@@ -29,11 +30,7 @@ final class PartitionAcceptanceTest {
   @RegisterExtension
   static final ClusterExtension CLUSTER =
       new ClusterExtension(
-          3,
-          1,
-          ClusterExtension.createStallTolerantOptions()
-              .enableSecurity()
-              .putSetting(Role.SERVER, "partitions", "2"));
+          3, 1, new LaunchOptions().enableSecurity().putSetting(Role.SERVER, "partitions", "2"));
 
   private static final List<String> LOGS =
       IntStream.range(0, 60).mapToObj(index -> "log/" + index).toList();
@@ -46,12 +43,13 @@ final class PartitionAcceptanceTest {
             cluster.createClientBuilder().timeout(ClusterExtension.TIMEOUT).build();
         AdminClient admin = cluster.connectAdmin(ClusterExtension.TIMEOUT)) {
       appendToEachLog(client, "before");
+      CLUSTER.waitUntilSettled();
       ClusterView view = admin.getView().join();
       String log =
           LOGS.stream()
               .filter(
                   name ->
-                      view.getShard(LogName.of(name)).findMember(Partitions.getId(1, 1)) != null)
+                      view.getShard(LogName.of(name)).targets().contains(Partitions.getId(1, 1)))
               .findFirst()
               .orElseThrow();
       server.kill();
@@ -79,17 +77,25 @@ final class PartitionAcceptanceTest {
     try (GemlogClient client =
             cluster.createClientBuilder().timeout(ClusterExtension.TIMEOUT).build();
         AdminClient admin = cluster.connectAdmin(ClusterExtension.TIMEOUT)) {
-      ClusterView view = admin.getView().join();
-      long expectedCount =
-          LOGS.stream()
-              .map(log -> view.getShard(LogName.of(log)).getPrimary().serverId())
-              .filter(id -> Partitions.getServerId(id) == 1)
-              .count();
-      long initialCount = fetchReadCount(cluster);
-      LOGS.forEach(log -> client.getLastEntryNumber(log).join());
+      ClusterView view;
+      long readCount;
+      do { // A stall of a busy machine moves primaries.
+        CLUSTER.waitUntilSettled();
+        view = admin.getView().join();
+        long initialCount = fetchReadCount(cluster);
+        LOGS.forEach(log -> client.getLastEntryNumber(log).join());
+        readCount = fetchReadCount(cluster) - initialCount;
+      } while (admin.getView().join().getIndex() != view.getIndex());
 
-      assertThat(fetchReadCount(cluster) - initialCount).isGreaterThanOrEqualTo(expectedCount);
+      assertThat(readCount).isGreaterThanOrEqualTo(countLogsOfFirstServer(view));
     }
+  }
+
+  private static long countLogsOfFirstServer(ClusterView view) {
+    return LOGS.stream()
+        .map(log -> view.getShard(LogName.of(log)).getPrimary().serverId())
+        .filter(id -> Partitions.getServerId(id) == 1)
+        .count();
   }
 
   private static long fetchReadCount(LocalCluster cluster) throws IOException {

@@ -28,9 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(240)
 @TestMethodOrder(OrderAnnotation.class)
 final class RebootAcceptanceTest {
-  @RegisterExtension
-  static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 3, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 3);
 
   private final LocalCluster cluster = CLUSTER.getCluster();
   private final List<LocalNode> controllers = cluster.getNodes(Role.CONTROLLER);
@@ -52,6 +50,7 @@ final class RebootAcceptanceTest {
   void twoOldDisksWaitForTheThird() throws IOException, InterruptedException {
     List<LocalNode> oldServers = servers.subList(0, 2);
     appendEntry("late", "a");
+    CLUSTER.waitUntilSettled();
     // Stopped controllers record no disk position that would reveal the rollback.
     LocalNode.killAll(controllers);
     saveDisks(oldServers);
@@ -69,6 +68,7 @@ final class RebootAcceptanceTest {
   @Test
   void lastDiskWaitsForTheOperatorAfterAReboot() throws IOException, InterruptedException {
     appendEntry("last", "a");
+    CLUSTER.waitUntilSettled();
     rebootNodes(servers);
     startWithOnlyFirstDisk();
 
@@ -83,9 +83,11 @@ final class RebootAcceptanceTest {
   @Test
   void oldControllersWaitForTheOnlyInformedServer() throws IOException, InterruptedException {
     appendEntry("informed", "a");
-    List<LocalNode> members = CLUSTER.getMembers("informed");
-    List<LocalNode> backups = members.subList(1, 3);
+    CLUSTER.waitUntilSettled();
     saveDisks(controllers);
+    CLUSTER.waitUntilSettled();
+    List<LocalNode> members = CLUSTER.waitForThreeMembers("informed");
+    List<LocalNode> backups = members.subList(1, 3);
     LocalNode.killAll(backups);
     appendEntry("informed", "b");
     // Every shard has then replaced the backups.
@@ -114,6 +116,7 @@ final class RebootAcceptanceTest {
   void restoredLastDiskIsSalvagedInsteadOfReusingANumber()
       throws IOException, InterruptedException {
     appendEntry("restored", "a");
+    CLUSTER.waitUntilSettled();
     LocalNode.killAll(controllers);
     saveDisks(servers.subList(0, 1));
     appendEntry("restored", "b");

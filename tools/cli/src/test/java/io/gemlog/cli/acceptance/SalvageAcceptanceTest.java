@@ -20,15 +20,14 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class SalvageAcceptanceTest {
   private static final int SHARD = LogName.of("doc").getRangeIndex(120);
 
-  @RegisterExtension
-  static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
 
   @Test
   void losingTheOnlyCopyOfAnEntrySealsTheShardInsteadOfReusingItsNumber()
       throws IOException, InterruptedException {
     CLUSTER.runCommand("append", "doc", "on three disks").assertSuccess();
-    List<LocalNode> members = CLUSTER.getMembers("doc");
+    CLUSTER.waitUntilSettled();
+    List<LocalNode> members = CLUSTER.waitForThreeMembers("doc");
     LocalNode primary = members.getFirst();
     members.get(1).kill();
     members.get(2).kill();

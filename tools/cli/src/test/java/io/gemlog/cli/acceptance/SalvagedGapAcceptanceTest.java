@@ -20,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,8 +41,8 @@ final class SalvagedGapAcceptanceTest {
   @BeforeAll
   @Timeout(180)
   static void loseSecondEntry() throws IOException, InterruptedException {
-    LaunchOptions options = ClusterExtension.createStallTolerantOptions();
-    options.putSetting(NodeId.Role.CONTROLLER, "repair-delay", "1h");
+    LaunchOptions options =
+        new LaunchOptions().putSetting(NodeId.Role.CONTROLLER, "repair-delay", "1h");
     salvaged =
         TemporaryCluster.start(
             Path.of(System.getProperty("java.io.tmpdir")),
@@ -49,18 +50,30 @@ final class SalvagedGapAcceptanceTest {
             options);
     source = salvaged.getCluster();
     runCommand(source, "append", "doc", "first").assertSuccess();
+    List<LocalNode> servers = source.getNodes(NodeId.Role.SERVER);
+    ShardConfiguration initial = waitForConfiguration(shard -> shard.members().size() == 3);
     List<LocalNode> members =
-        getConfiguration().members().stream()
-            .map(member -> source.getServer(member.serverId()))
+        initial.members().stream().map(member -> source.getServer(member.serverId())).toList();
+    List<LocalNode> spares =
+        servers.stream()
+            .filter(server -> initial.findMember(server.getId().number()) == null)
             .toList();
-    LocalNode witness = replaceWithWitness(members.getLast());
+    // Otherwise a suspension could give the second entry to the other spare.
+    LocalNode witness = spares.getFirst();
+    spares.getLast().kill();
+    waitForConfiguration(shard -> shard.members().size() == 3);
+    replaceWithWitness(members.getLast(), witness);
     runCommand(source, "append", "doc", "lost").assertSuccess();
-    replaceWithWitness(witness);
+    source.startNodes(spares);
+    replaceWithWitness(witness, spares.getLast());
+    // Without a controller, these writes wait for the new witness even if it stalls.
+    LocalNode controller = source.getNodes(NodeId.Role.CONTROLLER).getFirst();
+    controller.pause();
     runCommand(source, "snapshot", "put", "doc", "--at=2").assertSuccess();
     runCommand(source, "append", "doc", "last").assertSuccess();
 
-    List<LocalNode> servers = source.getNodes(NodeId.Role.SERVER);
     LocalNode.killAll(servers);
+    controller.resume();
     for (LocalNode server : List.of(members.get(0), members.get(1), witness)) {
       Directories.deleteTree(server.getDataDirectory());
     }
@@ -119,23 +132,25 @@ final class SalvagedGapAcceptanceTest {
     }
   }
 
-  /** Kills a member or witness, and returns the witness that replaces it. */
-  private static LocalNode replaceWithWitness(LocalNode server)
+  /** Kills a member or witness, and waits until {@code witness} has replaced it. */
+  private static void replaceWithWitness(LocalNode server, LocalNode witness)
       throws IOException, InterruptedException {
     server.kill();
-    while (true) {
-      ShardConfiguration configuration = getConfiguration();
-      if (!configuration.hasCopyOn(server.getId().number())
-          && !configuration.witnesses().isEmpty()) {
-        return source.getServer(configuration.witnesses().getFirst().member().serverId());
-      }
-      Thread.sleep(POLL_INTERVAL);
-    }
+    waitForConfiguration(
+        shard ->
+            !shard.hasCopyOn(server.getId().number()) && shard.hasCopyOn(witness.getId().number()));
   }
 
-  private static ShardConfiguration getConfiguration() throws IOException {
+  private static ShardConfiguration waitForConfiguration(Predicate<ShardConfiguration> condition)
+      throws IOException, InterruptedException {
     try (AdminClient admin = source.connectAdmin(ClusterExtension.TIMEOUT)) {
-      return admin.getView().join().getShard(0);
+      while (true) {
+        ShardConfiguration configuration = admin.getView().join().getShard(0);
+        if (condition.test(configuration)) {
+          return configuration;
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
     }
   }
 

@@ -18,6 +18,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.Presence;
 import io.gemlog.client.RejectedException;
 import io.gemlog.client.RejectedException.Reason;
+import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCredentials;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.protocol.Address;
@@ -57,6 +58,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -67,7 +70,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class SecurityAcceptanceTest {
   @RegisterExtension
   static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions().enableSecurity());
+      new ClusterExtension(3, 1, new LaunchOptions().enableSecurity());
 
   private static final Duration HOUR = Duration.ofHours(1);
   private static final byte[] DATA = {1};
@@ -82,19 +85,26 @@ final class SecurityAcceptanceTest {
     List<byte[]> largeBatch = List.of(new byte[1 << 20], new byte[1 << 20]);
     try (GemlogClient client = createBuilder().token(issueToken(HOUR, READ, APPEND)).build()) {
       SubscriberQueue<Entry> entries = subscribe(client, log);
-      assertThat(client.appendBatch(log, largeBatch).join().copyCount()).isEqualTo(3);
+      long batchEnd =
+          CLUSTER
+              .appendWithThreeCopies(log, () -> client.appendBatch(log, largeBatch))
+              .lastEntryNumber();
 
-      LocalNode primary = CLUSTER.getMembers(log).getFirst();
+      LocalNode primary = CLUSTER.waitForThreeMembers(log).getFirst();
       primary.kill();
-      client.appendIf(log, 2, DATA).join();
+      client.appendIf(log, batchEnd, DATA).join();
       CLUSTER.getCluster().start();
 
-      assertThat(client.appendIf(log, 3, DATA).join().copyCount()).isEqualTo(3);
+      AtomicLong lastNumber = new AtomicLong(batchEnd + 1);
+      CLUSTER.appendWithThreeCopies(
+          log, () -> client.appendIf(log, lastNumber.getAndIncrement(), DATA));
       List<Entry> delivered = new ArrayList<>();
-      while (delivered.size() < 4) {
+      while (delivered.size() < lastNumber.get()) {
         delivered.addAll(entries.takeItems());
       }
-      assertThat(delivered).extracting(Entry::number).containsExactly(1L, 2L, 3L, 4L);
+      assertThat(delivered)
+          .extracting(Entry::number)
+          .isEqualTo(LongStream.rangeClosed(1, lastNumber.get()).boxed().toList());
     }
   }
 

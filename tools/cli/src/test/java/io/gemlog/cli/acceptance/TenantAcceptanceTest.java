@@ -14,6 +14,7 @@ import io.gemlog.cli.CommandResult;
 import io.gemlog.cli.HttpApi;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.admin.AdminClient;
+import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
@@ -44,7 +45,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class TenantAcceptanceTest {
   @RegisterExtension
   static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions().enableSecurity());
+      new ClusterExtension(3, 1, new LaunchOptions().enableSecurity());
 
   private static final byte[] DATA = {1};
 

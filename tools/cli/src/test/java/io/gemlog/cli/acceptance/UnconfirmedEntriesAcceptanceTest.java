@@ -35,9 +35,7 @@ final class UnconfirmedEntriesAcceptanceTest {
   private static final int SHARD = LogName.of("doc").getRangeIndex(120);
   private static final String TIMEOUT_OPTION = "--timeout=" + ClusterExtension.TIMEOUT.toSeconds();
 
-  @RegisterExtension
-  static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 3, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 3);
 
   @Test
   void unconfirmedAppendIsReadableOnlyInTheLogThatTheErrorNames()
@@ -77,17 +75,22 @@ final class UnconfirmedEntriesAcceptanceTest {
    */
   private static LocalNode salvageABackupWithoutACommit() throws IOException, InterruptedException {
     CLUSTER.runCommand("append", "doc", "first", TIMEOUT_OPTION).assertSuccess();
-    List<LocalNode> members = CLUSTER.getMembers("doc");
-    LocalNode survivor = members.get(1);
+    List<LocalNode> members;
     List<LocalNode> controllers = CLUSTER.getCluster().getNodes(NodeId.Role.CONTROLLER);
     try (GemlogClient writer = CLUSTER.createClientBuilder().build()) {
       writer.getState("doc").join();
+      members = CLUSTER.waitForThreeMembers("doc");
+      // Without controllers, the append waits for the paused member beyond the failure timeout.
+      for (LocalNode controller : controllers) {
+        controller.pause();
+      }
       members.get(2).pause();
       var append = writer.append("doc", encode("second"));
-      waitUntilStored(survivor, "second");
-      controllers.get(2).pause();
-      survivor.kill();
-      members.get(2).resume();
+      waitUntilStored(members.get(1), "second");
+      members.get(1).kill();
+      for (LocalNode node : List.of(members.get(2), controllers.get(0), controllers.get(1))) {
+        node.resume();
+      }
       assertThat(append.join().lastEntryNumber()).isEqualTo(2);
     }
     CLUSTER.runCommand("append", "doc", "lost", TIMEOUT_OPTION).assertSuccess();
@@ -106,7 +109,7 @@ final class UnconfirmedEntriesAcceptanceTest {
     CLUSTER
         .runCommand("admin", "salvage", String.valueOf(SHARD), "--yes", TIMEOUT_OPTION)
         .assertSuccess();
-    return survivor;
+    return members.get(1);
   }
 
   /** Returns the status of the shard once it waits for a decision rather than for a server. */

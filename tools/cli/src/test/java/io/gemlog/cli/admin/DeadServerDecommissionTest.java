@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.cli.ClusterExtension;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import java.io.IOException;
@@ -18,13 +19,10 @@ final class DeadServerDecommissionTest {
   @RegisterExtension
   static final ClusterExtension CLUSTER =
       new ClusterExtension(
-          4,
-          1,
-          ClusterExtension.createStallTolerantOptions()
-              .putSetting(NodeId.Role.SERVER, "transfer-rate", "256KiB"));
+          4, 1, new LaunchOptions().putSetting(NodeId.Role.SERVER, "transfer-rate", "256KiB"));
 
   @Test
-  void waitsForTheCopy() throws IOException {
+  void waitsForTheCopy() throws IOException, InterruptedException {
     Random random = new Random(1);
     byte[] entry = new byte[64 << 10];
     try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
@@ -33,14 +31,14 @@ final class DeadServerDecommissionTest {
         client.append("log", entry).join();
       }
     }
-    LocalNode server = CLUSTER.getMembers("log").getLast();
+    LocalNode server = CLUSTER.waitForThreeMembers("log").getLast();
     server.kill();
 
     CLUSTER.runCommand("admin", "decommission", server.getId().toString(), "--yes").assertSuccess();
 
-    assertThat(CLUSTER.getMembers("log"))
+    assertThat(CLUSTER.getConfiguration("log").involvesServer(server.getId().number())).isFalse();
+    assertThat(CLUSTER.waitForThreeMembers("log"))
         .map(LocalNode::getId)
-        .hasSize(3)
         .doesNotContain(server.getId());
   }
 }

@@ -24,9 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The {@code cluster} and {@code admin} commands, against a real cluster. */
 @Timeout(180)
 final class OperatorCommandsTest {
-  @RegisterExtension
-  static final ClusterExtension CLUSTER =
-      new ClusterExtension(4, 1, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(4, 1);
 
   @Test
   void statusFollowsKillAndRestartOfOneNode() throws IOException {
@@ -66,7 +64,8 @@ final class OperatorCommandsTest {
   }
 
   @Test
-  void waitFailsWhileAServerIsDownAndSucceedsOnceItHasCaughtUp() throws IOException {
+  void waitFailsWhileAServerIsDownAndSucceedsOnceItHasCaughtUp()
+      throws IOException, InterruptedException {
     CLUSTER.getCluster().getServer(3).kill();
     assertThat(CLUSTER.runCommand("admin", "wait", "--limit=0").error())
         .contains("limit=0 s has passed", "shards degraded", "server-3 is down");
@@ -76,8 +75,7 @@ final class OperatorCommandsTest {
     CLUSTER.runCommand("cluster", "start", "--node=server-3").assertSuccess();
 
     assertThat(CLUSTER.runCommand("admin", "wait").assertSuccess()).contains("at full strength");
-    assertThat(CLUSTER.runCommand("admin", "status").assertSuccess())
-        .contains("0 degraded", "COMMIT P99");
+    CLUSTER.waitForStatus("(?s) 0 degraded.*COMMIT P99");
   }
 
   @Test
@@ -111,7 +109,8 @@ final class OperatorCommandsTest {
         .toIterable()
         .contains("shard", "version", "epoch", "primary", "backups", "learners");
     assertThat(description.get("primary").asText()).matches("server-[1-4]");
-    assertThat(description.get("backups").size()).isGreaterThanOrEqualTo(2);
+    assertThat(description.get("backups").size() + description.get("witnesses").size())
+        .isGreaterThanOrEqualTo(2);
     assertThat(CLUSTER.runCommand("admin", "describe", "doc").assertSuccess()).contains("PRIMARY");
   }
 

@@ -17,17 +17,16 @@ import org.junit.jupiter.api.io.TempDir;
 /** Exports from a sealed shard, which has lost writes that the backup holds. */
 @Timeout(180)
 final class BackupAfterSalvageTest {
-  @RegisterExtension
-  static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
 
   @TempDir private Path directory;
 
   @Test
   void refusesToExtendBackupAfterTrimWasLost() throws IOException, InterruptedException {
-    List<LocalNode> members = CLUSTER.getMembers("doc");
+    List<LocalNode> members;
     try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
       client.appendBatch("doc", List.of(new byte[1], new byte[2], new byte[3])).join();
+      members = CLUSTER.waitForThreeMembers("doc");
       members.get(1).kill();
       members.get(2).kill();
       client.trim("doc", 3).join();
