@@ -29,6 +29,9 @@ public final class MigrationGate {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Is part of the reason with which a controller of 0.3.0 refuses another release. */
+  private static final String MIXED_RELEASES = "releases cannot be mixed";
+
   private final NodeContext node;
   private final Runnable onOpen;
   private final Hello hello;
@@ -78,13 +81,20 @@ public final class MigrationGate {
       if (message instanceof Hello response) {
         String mismatch = response.findVersionMismatch();
         if (mismatch != null) {
-          throw new NodeFailureException(mismatch + ". The data directory is unchanged");
+          throw createFailure(mismatch);
         }
         accepted = true;
         finishProbe();
       } else if (message instanceof Goodbye goodbye) {
+        if (goodbye.reason().contains(MIXED_RELEASES)) {
+          throw createFailure(goodbye.reason());
+        }
         onClose(false, goodbye.reason());
       }
+    }
+
+    private static NodeFailureException createFailure(String mismatch) {
+      return new NodeFailureException(mismatch + ". The data directory is unchanged");
     }
 
     @Override

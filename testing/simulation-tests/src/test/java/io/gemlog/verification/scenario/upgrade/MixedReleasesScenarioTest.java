@@ -4,14 +4,21 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
+import io.gemlog.protocol.message.Message;
+import io.gemlog.protocol.message.SessionMessage.Goodbye;
 import io.gemlog.replication.control.MigrationGate;
+import io.gemlog.runtime.Connection;
+import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.Node;
 import io.gemlog.runtime.NodeContext;
+import io.gemlog.runtime.NodeSettings;
 import io.gemlog.server.DataServer;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ShardScenario;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 /** Some machines announce the protocol version of an earlier release. */
@@ -75,6 +82,32 @@ final class MixedReleasesScenarioTest extends ShardScenario {
     assertThat(runAsBackup2(this::startGate).getFailure()).hasMessageContaining(REFUSAL);
 
     assertThat(gateOpened).isFalse();
+  }
+
+  /** A controller of 0.2.0 answers with its own version, and one of 0.3.0 with a refusal. */
+  @Test
+  void refusalByAnEarlierControllerPreventsTheMigration() throws IOException {
+    ClusterNode controller = cluster.getControllers().getFirst();
+    powerOff(controller);
+    controller.endSupervision();
+    Address address = backup2.getSettings().get(NodeSettings.CONTROLLERS).getFirst();
+    controller.getMachine().startProcess().getNetwork().listen(address, RefusingController::new);
+
+    assertThat(runAsBackup2(this::startGate).getFailure()).hasMessageContaining(REFUSAL);
+
+    assertThat(gateOpened).isFalse();
+  }
+
+  private record RefusingController(Connection connection) implements ConnectionHandler {
+    @Override
+    public void onMessage(Message message) {
+      connection.send(
+          new Goodbye(
+              "server-3 has protocolVersion=4, but its peer has protocolVersion=3: " + REFUSAL));
+    }
+
+    @Override
+    public void onClose(boolean refused, String reason) {}
   }
 
   private Node startGate(NodeContext context) {
