@@ -86,6 +86,11 @@ final class ForkWrite {
       reportFailure(failure.getCause());
     } else if (failure instanceof IllegalArgumentException) {
       reportFailure(new RejectedException(Reason.INVALID, String.valueOf(failure.getMessage())));
+    } else if (failure instanceof DeletedException && stagedNumber >= 0) {
+      // No call can continue the copy, which would keep the deleted entries for a day.
+      client
+          .submitWrite(request.target(), createCondition(), new WriteOperation.Delete())
+          .whenComplete((discarded, ignored) -> future.completeExceptionally(failure));
     } else if (failure != null) {
       future.completeExceptionally(failure);
     }

@@ -73,6 +73,13 @@ public final class ForkProperties {
     return hasStagedKey(properties) && properties.getValueBytes(STAGED) > 0;
   }
 
+  /** Returns whether {@code properties} name the copy of one fork, and no other staged state. */
+  public static boolean identifiesCopy(LogProperties properties) {
+    return isStaged(properties)
+        && !List.of(DISCARDED, FENCED, ANY_STAGED.getValue(STAGED))
+            .contains(properties.getValue(STAGED));
+  }
+
   /** Returns whether {@code updates} set or remove {@link #STAGED}. */
   public static boolean hasStagedKey(LogProperties updates) {
     return updates.tree.pairCount > 0 && updates.tree.findPair(ENCODED_STAGED) != null;

@@ -111,7 +111,7 @@ public final class DataServer implements Node {
         readQuota,
         new RunningReads(node.loop(), node.settings()),
         shards.listings,
-        new ErasureRequests(storage, views.getView(), registration::getSelf),
+        new ErasureRequests(node.loop(), storage, views.getView(), registration::getSelf),
         rulesAnnouncer,
         metrics,
         this::getStatistics,

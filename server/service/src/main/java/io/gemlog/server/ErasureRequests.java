@@ -1,12 +1,14 @@
 package io.gemlog.server;
 
 import io.gemlog.protocol.Limits;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.AdminMessage.AdminResult;
 import io.gemlog.protocol.message.AdminMessage.Outcome;
 import io.gemlog.protocol.message.ClientMessage.EraseData;
 import io.gemlog.replication.witness.Segment;
+import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.ErasureStatus;
 import io.gemlog.storage.ShardStorage;
 import io.gemlog.storage.Storage;
@@ -20,6 +22,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The erasures that operators wait for. Each starts once every replica that the server held at the
@@ -30,12 +33,14 @@ final class ErasureRequests {
   /** An older request is forgotten, and starts again if it is repeated. */
   private static final int MAX_REQUESTS = 64;
 
+  private final EventLoop loop;
   private final Storage storage;
   private final ClusterView view;
   private final Supplier<Member> self;
   private final SequencedMap<Long, Request> requestsById = new LinkedHashMap<>();
 
-  ErasureRequests(Storage storage, ClusterView view, Supplier<Member> self) {
+  ErasureRequests(EventLoop loop, Storage storage, ClusterView view, Supplier<Member> self) {
+    this.loop = loop;
     this.storage = storage;
     this.view = view;
     this.self = self;
@@ -66,6 +71,8 @@ final class ErasureRequests {
 
     private final Set<ShardStorage> replicas = listReplicas();
 
+    private @Nullable UnfinishedForks forks;
+    private List<LogName> abandonedForks = List.of();
     private long pass;
 
     boolean hasCopiedData() {
@@ -91,11 +98,23 @@ final class ErasureRequests {
             "waits for " + laggingShards.size() + " replicas to catch up or to be dropped");
       }
       if (pass == 0) {
+        List<ShardStorage> current = storage.getShards().stream().map(storage::openShard).toList();
+        forks = forks == null ? new UnfinishedForks(loop, current) : forks;
+        List<LogName> abandoned = forks.findAbandonedCopies(current);
+        if (abandoned == null) {
+          return new AdminResult(Outcome.RETRY, "waits for the copies of unfinished forks");
+        }
+        abandonedForks = abandoned;
         pass = storage.requestErasure();
       }
       ErasureStatus status = storage.getErasureStatus();
       if (status.completedPass() < pass) {
         return new AdminResult(Outcome.RETRY, "is rewriting its files");
+      }
+      if (!abandonedForks.isEmpty()) {
+        return AdminResult.ofRefusal(
+            "keeps what unfinished forks have copied to logs such as %s: repeat those forks or delete those logs, and repeat the command"
+                .formatted(abandonedForks));
       }
       return status.quarantinedFiles().isEmpty()
           ? new AdminResult(Outcome.DONE, "has erased its removed data")

@@ -101,6 +101,11 @@ final class StagingRules {
 
   /** {@code operation} applies to the {@code state} that was selected for {@code stored}. */
   Plan planChange(WriteOperation operation, LogName name, LogState state, LogState stored) {
+    if (operation instanceof WriteOperation.Delete
+        && ForkProperties.identifiesCopy(state.properties())) {
+      // A fork discards its own copy, which no client has seen.
+      return new Plan(null, stored, new LogChange.Reset(name, toExpired(stored)));
+    }
     if (state.exists()) {
       return operation instanceof Fork fork
               && fork.firstRetainedNumber() > stored.firstEntryNumber()

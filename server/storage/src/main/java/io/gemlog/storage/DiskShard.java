@@ -152,6 +152,11 @@ final class DiskShard implements ShardStorage {
   }
 
   @Override
+  public boolean hasUnfinishedForks() {
+    return getAppliedState().logs.hasUnfinishedForks();
+  }
+
+  @Override
   public long getMinTtlSeconds() {
     return getAppliedState().logs.getMinTtlSeconds();
   }

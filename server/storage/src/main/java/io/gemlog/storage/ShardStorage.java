@@ -61,6 +61,9 @@ public interface ShardStorage extends RecordLog {
   /** Returns whether any log can expire or has a retention, without reading the disk. */
   boolean hasExpiringLogs();
 
+  /** Returns whether this replica or a sibling has the copy of a fork, without reading the disk. */
+  boolean hasUnfinishedForks();
+
   /** Returns the shortest TTL of any log, or -1 if none has one, without reading the disk. */
   long getMinTtlSeconds();
 

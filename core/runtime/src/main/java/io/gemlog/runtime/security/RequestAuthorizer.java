@@ -226,6 +226,11 @@ public final class RequestAuthorizer implements ConnectionHandler {
         && !imports) {
       return findLogDenial(write.requestId(), Operation.APPEND, write.name());
     }
+    if (write.operation() instanceof WriteOperation.Delete
+        && ForkProperties.identifiesCopy(write.condition().expectedProperties())) {
+      // An append would discard that copy too.
+      return findLogDenial(write.requestId(), Operation.APPEND, write.name());
+    }
     if (write.operation() instanceof WriteOperation.Fork fork) {
       Refusal denial = findLogDenial(write.requestId(), Operation.APPEND, write.name());
       if (denial != null || isInheritable(fork)) {

@@ -119,6 +119,10 @@ public final class LogIndex {
     return sharedSummaries.getExpiringLogCount() > 0;
   }
 
+  public boolean hasUnfinishedForks() {
+    return sharedSummaries.hasUnfinishedForks();
+  }
+
   public long getMinTtlSeconds() {
     return sharedSummaries.getMinTtlSeconds();
   }

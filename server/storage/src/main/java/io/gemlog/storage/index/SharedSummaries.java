@@ -2,6 +2,7 @@ package io.gemlog.storage.index;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
@@ -66,6 +67,10 @@ final class SharedSummaries {
   /** Returns the shortest TTL, or -1 if no log has one. */
   long getMinTtlSeconds() {
     return summaryCountsByTtl.isEmpty() ? -1 : summaryCountsByTtl.firstKey();
+  }
+
+  boolean hasUnfinishedForks() {
+    return usages.keySet().stream().anyMatch(ForkProperties::identifiesCopy);
   }
 
   long getHeapBytes() {

@@ -210,6 +210,10 @@ public final class ShardLogs {
     return index.hasExpiringLogs();
   }
 
+  public boolean hasUnfinishedForks() {
+    return index.hasUnfinishedForks();
+  }
+
   public long getMinTtlSeconds() {
     return index.getMinTtlSeconds();
   }

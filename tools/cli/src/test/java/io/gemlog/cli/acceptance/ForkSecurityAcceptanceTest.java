@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.cli.ClusterExtension;
+import io.gemlog.client.ConflictException;
 import io.gemlog.client.ForkRequest;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalCredentials;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
@@ -22,6 +24,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -47,6 +50,25 @@ final class ForkSecurityAcceptanceTest {
 
   private static LogProperties createTtl(int seconds) {
     return LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, Integer.toString(seconds)));
+  }
+
+  @Test
+  void deleteWithoutManageRemovesOnlyTheCopyOfAFork() throws IOException {
+    try (GemlogClient editor = createClient(READ, APPEND)) {
+      editor.append("published", new byte[1]).join();
+
+      assertThatThrownBy(deleteStaged(editor, "0123")::join)
+          .hasCauseInstanceOf(ConflictException.class);
+      for (String value : List.of("", "*", ForkProperties.FENCED)) {
+        assertThatThrownBy(deleteStaged(editor, value)::join)
+            .hasMessageContaining("operation=manage");
+      }
+    }
+  }
+
+  private static CompletableFuture<?> deleteStaged(GemlogClient client, String stagingId) {
+    var staged = LogProperties.of(Map.of(ForkProperties.STAGED, stagingId));
+    return client.deleteIf("published", WriteCondition.NONE.withExpectedProperties(staged));
   }
 
   @Test

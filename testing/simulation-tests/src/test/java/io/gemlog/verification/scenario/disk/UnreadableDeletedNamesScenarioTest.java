@@ -4,11 +4,15 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.feed.FeedRequest;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ShardScenario;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,8 @@ final class UnreadableDeletedNamesScenarioTest extends ShardScenario {
 
   @Test
   void timerOfADeletedLogNeedsNoRead() {
+    var longTtl = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "1000"));
+    awaitResult(client.appendBatchIf("keeps-ticks", WriteCondition.NONE, List.of(), longTtl));
     updateProperty(LifecycleProperties.TTL_SECONDS, "30");
     awaitResult(client.delete(LOG));
     runFor(ofSeconds(28));

@@ -2,8 +2,10 @@ package io.gemlog.verification.scenario.log;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.client.ConflictException;
+import io.gemlog.client.DeletedException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
 import io.gemlog.protocol.ForkProperties;
@@ -18,8 +20,11 @@ import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.feed.ChangedLog;
 import io.gemlog.protocol.feed.FeedPage;
 import io.gemlog.protocol.feed.FeedRequest;
+import io.gemlog.protocol.message.ClientMessage.Read;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.snapshot.SnapshotId;
+import io.gemlog.simulation.FileSearch;
+import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.nio.ByteBuffer;
@@ -37,12 +42,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class UnfinishedForkScenarioTest extends ShardScenario {
   private static final String FORK = "fork";
 
+  private final SimulatedMachine forkerMachine = simulation.addMachine("forker");
   private GemlogClient forker;
 
   @BeforeEach
   void fillSource() {
     List.of("b", "c", "d").forEach(this::append);
-    SimulatedProcess process = simulation.addMachine("forker").startProcess();
+    SimulatedProcess process = forkerMachine.startProcess();
     forker =
         GemlogClient.builder(cluster.getServerAddresses())
             .timeout(ofSeconds(5))
@@ -139,6 +145,54 @@ final class UnfinishedForkScenarioTest extends ShardScenario {
     awaitResult(client.delete(FORK));
     awaitResult(forker.fork(LOG, FORK));
     assertThat(readFork()).containsExactly("a", "b", "c", "d");
+  }
+
+  private CompletableFuture<?> startErasure() {
+    return cluster.getAdmin().eraseRemovedData(List.of(1, 2, 3), ofSeconds(60));
+  }
+
+  private boolean isStored(String text) {
+    return cluster.getServers().stream()
+        .anyMatch(server -> !FileSearch.findFilesWith(server.getMachine(), text).isEmpty());
+  }
+
+  private void createSecretLog() {
+    for (int count = 0; count < 4; count++) {
+      awaitResult(client.append("private", encode("confidential text")));
+    }
+  }
+
+  @Test
+  void forkOfADeletedSourceLeavesNothingToAnErasure() {
+    createSecretLog();
+    var thirdReads =
+        messages.select(Read.class).where(read -> read.range().fromEntryNumber() == 3).drop();
+    var fork = forker.withTimeout(ofSeconds(30)).fork("private", FORK);
+    waitUntil(thirdReads::wasSent);
+    awaitResult(client.delete("private"));
+    var erasure = startErasure();
+    runFor(ofSeconds(1));
+
+    thirdReads.stopDropping();
+    network.resetConnections(forkerMachine, primary.getMachine());
+
+    assertThatThrownBy(() -> awaitResult(fork)).hasCauseInstanceOf(DeletedException.class);
+    awaitResult(erasure);
+    assertThat(isStored("confidential text")).isFalse();
+    assertThat(awaitResult(client.getState(FORK))).isEqualTo(LogState.NEVER_WRITTEN);
+  }
+
+  @Test
+  void erasureNamesAnAbandonedCopy() {
+    createSecretLog();
+    interruptForks("private", List.of(FORK));
+    awaitResult(client.delete("private"));
+
+    assertThatThrownBy(() -> awaitResult(startErasure())).hasMessageContaining("[" + FORK + "]");
+
+    awaitResult(client.delete(FORK));
+    awaitResult(startErasure());
+    assertThat(isStored("confidential text")).isFalse();
   }
 
   private void assertWriterCreatesLog() {
