@@ -28,7 +28,7 @@ Version 2 also changes the JSON of embeds and format attributes: an unpaired sur
 | `strict` | 0 | 1 of 6 | 18 to 36 |
 | `strict` | 20 ms | 0 of 6 | 4 to 13 |
 
-Reloads are far more frequent than power losses, so the provider now requests `relaxed` explicitly.
+Reloads are far more frequent than power losses, so the provider now requests `relaxed` explicitly. It later added [a strict write each second](yjs-power-loss.md).
 
 **Having a leader does not make a controller ready.** One with an empty disk follows the leader as a learner first. When the simulator stopped another controller at that moment, the group decided nothing. `/ready` therefore requires that the leader's latest probe result lists the controller as a voter, and has no entry that it lacks. No pod is ready before the bootstrap, which cannot deadlock: the pods start in parallel, and their Services publish unready addresses.
 

@@ -302,34 +302,40 @@ test("flush waits for the edit that a destroyed provider has left", async () => 
   });
 });
 
+/** Keeps a transaction of another tab open, until the result is called. */
+async function blockDatabase() {
+  const blocker = await openTab();
+  await blocker.evaluate(
+    () =>
+      new Promise<void>((resolve) => {
+        const request = indexedDB.open("gemlog");
+        request.onsuccess = () => {
+          const store = request.result
+            .transaction("yjs-changes", "readwrite")
+            .objectStore("yjs-changes");
+          const keepRunning = () => {
+            store.count().onsuccess = keepRunning;
+          };
+          store.count().onsuccess = () => resolve(keepRunning());
+        };
+      }),
+  );
+  return () => blocker.reload();
+}
+
 test.each([{ signsOut: false }, { signsOut: true }])(
   "an edit whose write waits for another tab's survives a reload, unless signsOut=$signsOut",
   async ({ signsOut }) => {
     const prefix = `queued-${signsOut}/`;
     const { proxy, tab, page, disconnect } = await saveDocument(prefix);
     await disconnect();
-    const blocker = await openTab();
-    await blocker.evaluate(
-      () =>
-        new Promise<void>((resolve) => {
-          const request = indexedDB.open("gemlog");
-          request.onsuccess = () => {
-            const store = request.result
-              .transaction("yjs-changes", "readwrite")
-              .objectStore("yjs-changes");
-            const keepRunning = () => {
-              store.count().onsuccess = keepRunning;
-            };
-            store.count().onsuccess = () => resolve(keepRunning());
-          };
-        }),
-    );
+    const releaseDatabase = await blockDatabase();
     await page.appendText(" queued");
     if (signsOut) {
       await page.handle.evaluate((page) => void page.signOut());
     }
     await tab.reload();
-    await blocker.reload();
+    await releaseDatabase();
     proxy.setOnline(true);
 
     const next = await reopenWorkspace(tab, proxy, prefix);
@@ -373,6 +379,59 @@ test("an offline reload shows a subdocument that alone was edited, and the root'
     "offline",
   );
   await pollValue(() => countRecords(tab, "nested/")).toBe(0);
+});
+
+test.each([{ editsInPageHide: false }, { editsInPageHide: true }])(
+  "a small edit survives an unload that aborts its large checkpoint, with editsInPageHide=$editsInPageHide",
+  async ({ editsInPageHide }) => {
+    const prefix = `aborted-${editsInPageHide}/`;
+    const { proxy, tab, page, disconnect } = await saveDocument(prefix);
+    await page.handle.evaluate(({ root, provider }) => {
+      root.getMap("images").set("large", new Uint8Array(2 << 20));
+      return provider.flush();
+    });
+    await pollValue(() => countRecords(tab, prefix)).toBe(0);
+    await disconnect();
+    const releaseDatabase = await blockDatabase();
+
+    await page.handle.evaluate((page, editsInPageHide) => {
+      const edit = () => page.appendText(" offline");
+      return editsInPageHide ? addEventListener("pagehide", edit) : edit();
+    }, editsInPageHide);
+    await tab.reload();
+
+    await releaseDatabase();
+    proxy.setOnline(true);
+    const next = await reopenWorkspace(tab, proxy, prefix);
+    await next.handle.evaluate((page) => page.provider.flush());
+    expect((await loadRoot(prefix)).getText()).toBe("saved offline");
+  },
+);
+
+test("each offline edit is written with strict durability, and persistence is requested", async () => {
+  const { tab, page, disconnect } = await saveDocument("strict/");
+  await disconnect();
+  const calls = await tab.evaluateHandle(() => {
+    const calls = { strictTexts: [] as string[], persistCount: 0 };
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (record: { update: Uint8Array }) {
+      if (this.transaction.durability === "strict") {
+        calls.strictTexts.push(new TextDecoder().decode(record.update));
+      }
+      return put.call(this, record);
+    };
+    navigator.storage.persist = () => Promise.resolve(++calls.persistCount > 0);
+    return calls;
+  });
+
+  for (const text of ["first", "second", "third"]) {
+    await page.appendText(text);
+  }
+
+  await pollValue(async () =>
+    (await calls.jsonValue()).strictTexts.join().match(/first|second|third/g),
+  ).toEqual(["first", "second", "third"]);
+  expect((await calls.jsonValue()).persistCount).toBe(1);
 });
 
 /** Leaves an offline edit of the new subdocument `page` in IndexedDB. */

@@ -38,6 +38,7 @@ export interface ChangeRecord extends LogIdentity {
   isForeign?: boolean;
 }
 
+let isPersistenceRequested = false;
 let sharedDatabase: Promise<ChangeDatabase> | undefined;
 const closeListeners = new Set<() => void>();
 
@@ -138,6 +139,7 @@ export class ChangeDatabase {
     added: ChangeRecord[],
     removed: ChangeKey[],
     requiredKey?: ChangeKey,
+    durability?: IDBTransactionDurability,
   ): Promise<boolean> {
     let count: IDBRequest<number> | undefined;
     await this.runTransaction((store) => {
@@ -145,7 +147,7 @@ export class ChangeDatabase {
       added.forEach((record) => store.put(record));
       removed.forEach((key) => store.delete(key));
       store.transaction.commit();
-    });
+    }, durability);
     return count?.result !== 0;
   }
 
@@ -180,10 +182,10 @@ export class ChangeDatabase {
 
   private async runTransaction(
     action: (store: IDBObjectStore) => void,
+    durability: IDBTransactionDurability = "relaxed",
   ): Promise<void> {
-    // Strict commits queue behind the disk, and a reload aborts the queue: see journal/library-assumptions.md.
     const transaction = this.database.transaction(STORE_NAME, "readwrite", {
-      durability: "relaxed",
+      durability,
     });
     action(transaction.objectStore(STORE_NAME));
     await new Promise((resolve, reject) => {
@@ -191,6 +193,14 @@ export class ChangeDatabase {
       transaction.onabort = () =>
         reject(transaction.error ?? new Error("the transaction was aborted"));
     });
+  }
+}
+
+/** Asks the browser, once for each page, not to evict the origin's data. It may refuse. */
+export function requestPersistence(): void {
+  if (!isPersistenceRequested) {
+    isPersistenceRequested = true;
+    void globalThis.navigator?.storage?.persist?.().catch(() => undefined);
   }
 }
 

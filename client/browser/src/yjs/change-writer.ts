@@ -5,7 +5,17 @@ import {
   type ChangeRecord,
   type LogIdentity,
 } from "./change-database.js";
-import { backUpRecords, listBackups, removeBackups } from "./unload-backup.js";
+import {
+  backUpRecords,
+  isPageUnloading,
+  listBackups,
+  listenForUnload,
+  removeBackups,
+  setBackupCallback,
+} from "./unload-backup.js";
+
+/** A change that is still unsaved after this long is written again, with strict durability. */
+const STRICT_WRITE_DELAY_MILLIS = 1000;
 
 /** An update that is in the database, or about to be. */
 export interface StoredChange extends Pick<
@@ -14,10 +24,14 @@ export interface StoredChange extends Pick<
 > {
   /** Absent until its first write. */
   key?: ChangeKey;
+  /** Whether it is the whole document. */
+  isCheckpoint?: boolean;
 }
 
 export interface WriterContext {
   log: string;
+  /** Once it is aborted, another provider may own the records. */
+  signal: AbortSignal;
   getIdentity: () => LogIdentity & { subject: string };
   listAncestorLogs: () => string[];
   /** Returns the change that the later ones depend on. */
@@ -39,10 +53,19 @@ export async function discardStoredChanges(log?: string): Promise<void> {
   await (await ChangeDatabase.open()).removeRecords(log);
 }
 
-/** Writes the additions and removals of each task in one transaction. Owned by one provider. */
+/**
+ * Writes the additions and removals of each task in one transaction. Those are relaxed, because strict
+ * ones would queue behind the disk: see journal/yjs-power-loss.md. Owned by one provider.
+ */
 export class ChangeWriter {
   readonly writerId = uuidv4();
   private readonly added = new Set<StoredChange>();
+  /** The unwritten changes that a checkpoint in `added` replaces. An unload may abort that checkpoint. */
+  private replacedRecords: ChangeRecord[] = [];
+  /** The written changes that a power loss could still remove. */
+  private readonly relaxedChanges = new Set<StoredChange>();
+  private strictWriteTimer?: ReturnType<typeof setTimeout>;
+  private isStrictWriteDue = false;
   private removedKeys: ChangeKey[] = [];
   private sequence = 0;
   private discardCountAtLastAddition = discardCount;
@@ -50,12 +73,15 @@ export class ChangeWriter {
   /** For each write in progress, its records once it has any. */
   private readonly runningWrites = new Set<{
     records: ChangeRecord[];
+    checkpoints: ChangeRecord[];
     discardCount: number;
   }>();
   /** Whether the last transaction with additions failed. Its changes are part of the next. */
   private failing = false;
 
-  constructor(private readonly context: WriterContext) {}
+  constructor(private readonly context: WriterContext) {
+    listenForUnload();
+  }
 
   /** Whether `discardStoredChanges` has covered every change so far, including those not yet written. */
   isDiscarded(countAtAddition = this.discardCountAtLastAddition): boolean {
@@ -69,10 +95,25 @@ export class ChangeWriter {
     this.discardCountAtLastAddition = discardCount;
     this.added.add(change);
     this.scheduleWrite();
+    if (isPageUnloading() && !change.isCheckpoint) {
+      this.backUpChanges();
+    }
+  }
+
+  /** Replaces `changes` atomically. */
+  addCheckpoint(checkpoint: StoredChange, changes: StoredChange[]): void {
+    for (const change of changes) {
+      if (this.added.has(change) && !change.isCheckpoint) {
+        this.replacedRecords.push(this.createRecord(change));
+      }
+      this.removeChange(change);
+    }
+    this.addChange(checkpoint);
   }
 
   removeChange(change: StoredChange): void {
     this.added.delete(change);
+    this.relaxedChanges.delete(change);
     if (change.key) {
       this.removedKeys.push(change.key);
       change.key = undefined;
@@ -89,10 +130,13 @@ export class ChangeWriter {
 
   private async writeChanges(): Promise<void> {
     let changes: StoredChange[] = [];
-    const write = { records: [] as ChangeRecord[], discardCount };
+    const write = {
+      records: [] as ChangeRecord[],
+      checkpoints: [] as ChangeRecord[],
+      discardCount,
+    };
     this.runningWrites.add(write);
-    // Capturing precedes the checkpoint of the same event, which may be too large.
-    globalThis.addEventListener?.("pagehide", this.backUpChanges, true);
+    setBackupCallback(this.backUpChanges, true);
     try {
       const database = await ChangeDatabase.open().finally(
         () => (this.scheduled = false),
@@ -102,15 +146,19 @@ export class ChangeWriter {
         changes.length > 0 ? this.context.getOldestChange() : undefined;
       const requiredKey =
         oldest && !this.added.has(oldest) ? oldest.key : undefined;
+      const { records, checkpoints } = this.listUnwrittenRecords();
+      Object.assign(write, { records, checkpoints, discardCount });
+      const addedRecords = changes.map((change) => this.createRecord(change));
+      const durability = this.selectDurability(changes);
       this.added.clear();
-      const records = changes.map((change) => this.createRecord(change));
-      Object.assign(write, { records, discardCount });
+      this.replacedRecords = [];
       const removedKeys = this.removedKeys.splice(0);
-      if (records.length + removedKeys.length > 0) {
+      if (addedRecords.length + removedKeys.length > 0) {
         const isPresent = await database.writeRecords(
-          records,
+          addedRecords,
           removedKeys,
           requiredKey,
+          durability,
         );
         this.failing &&= changes.length === 0;
         if (!isPresent && oldest?.key === requiredKey) {
@@ -126,21 +174,76 @@ export class ChangeWriter {
       }
     } finally {
       this.runningWrites.delete(write);
-      if (this.runningWrites.size + this.added.size === 0) {
-        globalThis.removeEventListener?.("pagehide", this.backUpChanges, true);
-      }
+      setBackupCallback(
+        this.backUpChanges,
+        this.runningWrites.size + this.added.size > 0,
+      );
     }
   }
 
-  private readonly backUpChanges = (): void =>
-    backUpRecords([
-      ...[...this.runningWrites]
-        .filter(({ discardCount }) => !this.isDiscarded(discardCount))
-        .flatMap(({ records }) => records),
-      ...(this.isDiscarded() ? [] : [...this.added]).map((change) =>
-        this.createRecord(change),
+  /** A checkpoint may replace changes that are durable, so it is strict at once. */
+  private selectDurability(changes: StoredChange[]): IDBTransactionDurability {
+    const isStrict =
+      !isPageUnloading() &&
+      (this.isStrictWriteDue || changes.some((change) => change.isCheckpoint));
+    this.isStrictWriteDue = false;
+    if (!isStrict) {
+      changes.forEach((change) => this.relaxedChanges.add(change));
+      this.scheduleStrictWrite();
+    }
+    return isStrict ? "strict" : "relaxed";
+  }
+
+  private scheduleStrictWrite(): void {
+    const [oldest] = this.relaxedChanges;
+    if (oldest) {
+      this.strictWriteTimer ??= setTimeout(() => {
+        this.strictWriteTimer = undefined;
+        if (this.relaxedChanges.has(oldest)) {
+          this.rewriteChanges();
+        } else {
+          this.scheduleStrictWrite(); // Saves are succeeding.
+        }
+      }, STRICT_WRITE_DELAY_MILLIS);
+    }
+  }
+
+  private rewriteChanges(): void {
+    if (!this.isDiscarded() && !this.context.signal.aborted) {
+      this.relaxedChanges.forEach((change) => this.added.add(change));
+      this.isStrictWriteDue = true;
+      this.scheduleWrite();
+    }
+    this.relaxedChanges.clear();
+  }
+
+  private listUnwrittenRecords() {
+    const added = this.isDiscarded() ? [] : [...this.added];
+    const createRecords = (isCheckpoint: boolean) =>
+      added
+        .filter((change) => (change.isCheckpoint ?? false) === isCheckpoint)
+        .map((change) => this.createRecord(change));
+    return {
+      records: this.isDiscarded()
+        ? []
+        : [...this.replacedRecords, ...createRecords(false)],
+      checkpoints: createRecords(true),
+    };
+  }
+
+  /** The checkpoints are last, because the size of a backup is limited. */
+  private readonly backUpChanges = (): void => {
+    const writes = [
+      ...[...this.runningWrites].filter(
+        ({ discardCount }) => !this.isDiscarded(discardCount),
       ),
+      this.listUnwrittenRecords(),
+    ];
+    backUpRecords([
+      ...writes.flatMap(({ records }) => records),
+      ...writes.flatMap(({ checkpoints }) => checkpoints),
     ]);
+  };
 
   /** Moves a change from before the first token to its subject. */
   private createRecord(change: StoredChange): ChangeRecord {

@@ -2,7 +2,11 @@ import { equalFlat } from "lib0/object";
 import * as Y from "yjs";
 import { hasCode, RejectedError, toError } from "../errors.js";
 import { addAbortListener } from "../timing.js";
-import { ChangeDatabase, type ChangeRecord } from "./change-database.js";
+import {
+  ChangeDatabase,
+  requestPersistence,
+  type ChangeRecord,
+} from "./change-database.js";
 import { ChangeRestorer, type RestorerContext } from "./change-restorer.js";
 import { ChangeWriter, type StoredChange } from "./change-writer.js";
 import {
@@ -83,6 +87,7 @@ export class LocalStore {
     const { signal } = this.controller;
     this.writer = new ChangeWriter({
       log: context.log,
+      signal,
       getIdentity: () => this.restorer.getIdentity(),
       listAncestorLogs: context.listAncestorLogs,
       getOldestChange: () => this.checkpoint ?? this.changes[0],
@@ -347,15 +352,20 @@ export class LocalStore {
     ) {
       return;
     }
-    this.removeAllChanges();
-    this.checkpoint = this.createChange(
-      Y.encodeStateAsUpdate(this.context.doc),
-    );
+    const replaced = this.listChanges();
+    this.changes = [];
+    this.checkpoint = {
+      ...this.createChange(Y.encodeStateAsUpdate(this.context.doc)),
+      isCheckpoint: true,
+    };
     this.isCheckpointStale = false;
     this.checkpointRevision = getUnverifiedContent(
       this.context.binding,
     ).revision;
-    this.writer.addChange(this.checkpoint);
+    this.writer.addCheckpoint(this.checkpoint, replaced);
+    if (this.context.client.getStatus().state === "offline") {
+      requestPersistence();
+    }
   }
 
   private reportFailure(cause: unknown): void {

@@ -10,6 +10,39 @@ const ITEM_PREFIX = "gemlog-yjs-change:";
 /** The application shares the origin's 5 MiB. */
 const MAX_BACKUP_BYTES = 1 << 20;
 
+/** The writers with uncommitted records. */
+const backupCallbacks = new Set<() => void>();
+let isUnloading = false;
+
+function handlePageHide(): void {
+  isUnloading = true;
+  backupCallbacks.forEach((callback) => callback());
+}
+
+function handlePageShow(): void {
+  isUnloading = false;
+}
+
+/** Must precede the `pagehide` event, which ignores the listeners that are added during it. */
+export function listenForUnload(): void {
+  // Capturing precedes the checkpoints of the same event.
+  globalThis.addEventListener?.("pagehide", handlePageHide, true);
+  globalThis.addEventListener?.("pageshow", handlePageShow, true);
+}
+
+/** Whether `pagehide` has begun. The application's listeners may still edit. */
+export function isPageUnloading(): boolean {
+  return isUnloading;
+}
+
+export function setBackupCallback(callback: () => void, enabled: boolean) {
+  if (enabled) {
+    backupCallbacks.add(callback);
+  } else {
+    backupCallbacks.delete(callback);
+  }
+}
+
 /** Stores as many of `records` as fit, in order. */
 export function backUpRecords(records: ChangeRecord[]): void {
   let remainingBytes = MAX_BACKUP_BYTES;
