@@ -385,6 +385,17 @@ test("the editor's own deletion discards refused edits", async () => {
   expect(provider.saveState).toBe("saved");
 });
 
+test("the editor's own deletion discards the edits of a fenced log", async () => {
+  const { provider, doc } = await loadPages(openClient(url), "fenced-own");
+  await provider.client.fence("fenced-own/page");
+  addSubdocument(doc, "fenced-own/page").getText().insert(0, "edit");
+
+  doc.getMap("pages").clear();
+
+  await provider.flush();
+  expect(provider.saveState).toBe("saved");
+});
+
 test("the awareness follows the clientID of a subdocument that is inserted later", () => {
   const { provider, doc } = openEditor(openClient(url), "inserted-later");
   new Y.Doc().getMap("pages").set("page", doc);

@@ -309,6 +309,36 @@ test.each([{ gc: false }, { gc: true }])(
   },
 );
 
+test("a compaction without gc replaces one with gc at the same position", async () => {
+  const { provider, doc, text } = await saveTexts("switched", "deleted");
+  const version = Y.snapshot(doc);
+  text.delete(0, text.length);
+  await provider.flush();
+  await provider.compact();
+  const loadHistory = () => loadDocument("switched", new Y.Doc({ gc: false }));
+
+  await compactAndTrim((await loadHistory()).provider);
+
+  const viewer = await loadHistory();
+  expect(Y.createDocFromSnapshot(viewer.doc, version).getText().toJSON()).toBe(
+    "deleted",
+  );
+  expect(await viewer.provider.compact()).toBe(3);
+});
+
+test("a viewer of a deleted name gets the snapshot of a fork without entries", async () => {
+  const { provider, client } = await saveTexts("entryless", "content");
+  await compactAndTrim(provider);
+  provider.destroy();
+  await client.fork("entryless", "entryless-archive");
+  await releaseName("entryless");
+  const viewer = await loadDocument("entryless");
+
+  await client.fork("entryless-archive", "entryless");
+
+  await pollValue(viewer.getText).toBe("content");
+});
+
 test.each([
   { log: "surrogate", json: '{"alt":"ab\\ud83d"}' },
   { log: "prototype", json: '{"data":{"__proto__":{"x":1}}}' },

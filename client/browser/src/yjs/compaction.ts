@@ -7,17 +7,24 @@ import {
   createUnprovedSurplusError,
   readTrustedContent,
 } from "./document-reader.js";
+import { EMPTY_ENTRY } from "./entry-format.js";
 import { readLog } from "./follow-log.js";
 import { loadSnapshot, type ReadStart } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
 import { StoredDocument } from "./stored-document.js";
 
+const MAX_ATTEMPTS = 3;
+
 /**
  * Stores a confirmed snapshot of the log's entries, and returns the number of the last. It replaces
  * the other snapshots and lets retention trim, so it fails unless its content is the whole document.
  */
-export async function confirmSnapshot(context: Context): Promise<number> {
+export async function confirmSnapshot(
+  context: Context,
+  attemptCount = 1,
+): Promise<number> {
   const { client, log, binding, signal } = context;
+  const options = { ...binding, signal };
   const read = await readTrustedContent(context);
   const { cursor, nextEntryNumber, formatError, baseEntryNumber } = read.stored;
   if (formatError) {
@@ -25,14 +32,29 @@ export async function confirmSnapshot(context: Context): Promise<number> {
   }
   if (baseEntryNumber !== undefined) {
     await checkWhole(context, read);
-    const data = await encodeState(read.stored.getState());
-    await client
-      .putSnapshot(log, { cursor }, data, { ...binding, signal, confirm: true })
-      .catch((error: unknown) => {
-        if (!hasCode(error, "snapshot-superseded")) {
+    const state = read.stored.getState();
+    try {
+      await client.putSnapshot(log, { cursor }, await encodeState(state), {
+        ...options,
+        confirm: true,
+      });
+    } catch (error) {
+      if (!hasCode(error, "snapshot-superseded")) {
+        throw error;
+      }
+      // Unless this read began with it, the other snapshot may lack the deleted content.
+      if (
+        state.hasDeletedContent &&
+        !context.doc.gc &&
+        read.snapshot?.entryNumber !== nextEntryNumber - 1
+      ) {
+        if (attemptCount === MAX_ATTEMPTS) {
           throw error;
         }
-      });
+        await client.append(log, EMPTY_ENTRY, options); // Only a higher position replaces it.
+        return confirmSnapshot(context, attemptCount + 1);
+      }
+    }
   }
   return nextEntryNumber - 1;
 }

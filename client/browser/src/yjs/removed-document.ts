@@ -160,5 +160,14 @@ export class RemovedDocument {
 }
 
 export function isRefusal(error: Error): boolean {
-  return hasCode(error, "forbidden", "too-large", "invalid", "closed");
+  return hasCode(
+    error,
+    "forbidden",
+    "too-large",
+    "invalid",
+    "closed",
+    "fenced",
+    "sealed",
+    "quota-exceeded",
+  );
 }

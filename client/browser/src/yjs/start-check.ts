@@ -10,6 +10,7 @@ import {
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import {
   createUnprovedSurplusError,
+  listUnnamedSnapshots,
   readTrustedContent,
 } from "./document-reader.js";
 import { EMPTY_ENTRY } from "./entry-format.js";
@@ -31,6 +32,7 @@ export class StartCheck {
   /** Whether a task compares the unverified content with the log. */
   isVerifying = false;
   private started = false;
+  private isPolling = false;
   private onPage?: () => void;
 
   /** `onRestart` must stop the read, and load the document again from a trusted start. */
@@ -51,6 +53,8 @@ export class StartCheck {
         void this.verifyContent(/* isProof= */ trust === "proved");
       }
       this.started = true;
+    } else if (trust === "unchecked" && !this.isPolling) {
+      void this.pollForSnapshot();
     }
     this.onPage?.();
   }
@@ -59,6 +63,25 @@ export class StartCheck {
   recordChange(): void {
     if (this.started && this.start.trust === "proved") {
       void this.verifyContent(/* isProof= */ true);
+    }
+  }
+
+  /** A fork without entries that reuses a deleted log's name sends no page, but may inherit a snapshot. */
+  private async pollForSnapshot(): Promise<void> {
+    const { signal } = this.context;
+    this.isPolling = true;
+    for (;;) {
+      await sleep(RETRY_DELAY_MILLIS, signal);
+      if (signal.aborted || this.started) {
+        return;
+      }
+      // The document's own read reports a lasting error.
+      const snapshots = await listUnnamedSnapshots(this.context).catch(
+        () => [],
+      );
+      if (snapshots.length > 0 && !this.started) {
+        return this.onRestart(new RestartError());
+      }
     }
   }
 
