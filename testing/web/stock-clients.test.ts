@@ -366,6 +366,17 @@ describe("a read of 25,000 messages", () => {
     });
   });
 
+  const manyValues = Array.from({ length: 300_000 }, (_, index) => index);
+
+  async function createLongStream(): Promise<DurableStream> {
+    const [{ httpUrl }] = await cluster.getServers();
+    return DurableStream.create({
+      url: `${httpUrl}/v1/stream/${randomUUID()}`,
+      contentType: "application/json",
+      body: JSON.stringify(manyValues),
+    });
+  }
+
   test("is complete with the default options", async () => {
     expect(await (await stream.stream()).json()).toEqual(values);
   });
@@ -403,14 +414,23 @@ describe("a read of 25,000 messages", () => {
     expect(spy.mock.calls.length).toBeGreaterThan(2);
   });
 
-  test("is complete through jsonStream at a length at which json fails", async () => {
-    const [{ httpUrl }] = await cluster.getServers();
-    const manyValues = Array.from({ length: 300_000 }, (_, index) => index);
-    const longStream = await DurableStream.create({
-      url: `${httpUrl}/v1/stream/${randomUUID()}`,
-      contentType: "application/json",
-      body: JSON.stringify(manyValues),
+  // No server can fix these two: see journal/paged-read-of-the-stock-client.md.
+  test.fails("is complete with live: false and paged=true", async () => {
+    const response = await openStream({
+      url: stream.url,
+      params: { paged: "true" },
+      live: false,
     });
+    expect((await response.json()).length).toBe(values.length);
+  });
+
+  test.fails("is complete through json with 300,000 messages", async () => {
+    const response = await (await createLongStream()).stream({ live: false });
+    expect((await response.json()).length).toBe(manyValues.length);
+  });
+
+  test("is complete through jsonStream at a length at which json fails", async () => {
+    const longStream = await createLongStream();
     const received: unknown[] = [];
     const response = await longStream.stream({ live: false });
     for await (const value of response.jsonStream()) {

@@ -1,9 +1,11 @@
 /** What the manual says of the stock Yjs provider, in a browser, which hides redirects from it. */
 
+import type { Request } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { startBrowser, type ClientBrowser } from "./browser.js";
 import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
+import { readDocumentedLocations, startNginx } from "./nginx.js";
 import { compactAndTrim, loadEditor } from "./yjs-fixtures.js";
 
 vi.setConfig({ testTimeout: 120_000 });
@@ -16,28 +18,35 @@ let browser: ClientBrowser;
 
 beforeAll(async () => {
   browser = await startBrowser("stock-provider-workload.ts");
-  cluster = await Cluster.start(
-    { GEMLOG_CORS_ORIGINS: browser.origin },
-    "--servers=1",
-    "--controllers=1",
-  );
+  cluster = await Cluster.start({ GEMLOG_CORS_ORIGINS: browser.origin });
   [{ httpUrl: url }] = await cluster.getServers();
 });
 
 afterAll(() => Promise.all([browser?.close(), cluster?.remove()]));
 
-async function connectStockEditor(base: string, docId: string) {
+async function connectStockEditor(
+  base: string,
+  docId: string,
+  serverUrl = url,
+) {
   const tab = await browser.openTab();
   onTestFinished(() => tab.close());
   const editor = await tab.evaluateHandle(
     ([baseUrl, docId]) => new gemlog.StockEditor(baseUrl, docId),
-    [`${url}/v1/stream/${base}`, encodeURIComponent(docId)],
+    [`${serverUrl}/v1/stream/${base}`, encodeURIComponent(docId)],
   );
+  const openRequests = new Set<Request>();
+  tab.on("request", (request) => openRequests.add(request));
+  tab.on("requestfinished", (request) => openRequests.delete(request));
+  tab.on("requestfailed", (request) => openRequests.delete(request));
   const connect = () => editor.evaluate(({ provider }) => provider.connect());
   await connect();
   return {
+    tab,
     editor,
+    openRequests,
     connect,
+    isConnected: () => editor.evaluate(({ provider }) => provider.connected),
     disconnect: () => editor.evaluate(({ provider }) => provider.disconnect()),
     getText: () => editor.evaluate(({ doc }) => doc.getText().toJSON()),
     getErrors: () => editor.evaluate(({ errors }) => errors.join()),
@@ -107,6 +116,84 @@ test("an edit while it is disconnected is dropped, and hides its later ones", as
   const own = await loadEditor(openClient(url), "notes/docs/dropped");
 
   expect(own.getText()).toBe("stored");
+});
+
+test("it never repeats a failed request, and stays connected", async () => {
+  const stock = await connectStockEditor("notes", "failed");
+  await stock.appendText("stored");
+  await stock.tab.route("**/docs/failed", (route) => route.abort(), {
+    times: 1,
+  });
+
+  await stock.appendText(" lost");
+
+  await pollValue(stock.isConnected).toBe(true);
+  const own = await loadEditor(openClient(url), "notes/docs/failed");
+  expect(own.getText()).toBe("stored");
+});
+
+test("it keeps two requests open", async () => {
+  const stock = await connectStockEditor("notes", "connections");
+
+  await pollValue(() =>
+    [...stock.openRequests].map((request) => request.method()),
+  ).toEqual(["GET", "GET"]);
+});
+
+test("it recreates the log of a deleted document", async () => {
+  const log = "notes/docs/deleted";
+  const client = openClient(url);
+  const stock = await connectStockEditor("notes", "deleted");
+  await stock.appendText("deleted");
+  await stock.disconnect();
+  await client.delete(log);
+
+  await stock.connect();
+  await stock.appendText(" again");
+
+  expect((await client.read(log)).entries).not.toEqual([]);
+});
+
+test("it waits for a paused server", async () => {
+  const [server, other] = await cluster.getServers();
+  const own = await loadEditor(openClient(other.httpUrl), "notes/docs/paused");
+  const stock = await connectStockEditor("notes", "paused");
+  let saved: Promise<void> | undefined;
+
+  await cluster.pauseServer(server, async () => {
+    saved = stock.appendText("stock");
+    await own.saveText("own");
+    expect(own.getText()).toBe("own");
+    expect(await stock.getText()).toBe("stock");
+    expect(await stock.isConnected()).toBe(true);
+  });
+
+  await saved;
+  await pollValue(own.getText).toContain("stock");
+});
+
+test("with the documented nginx locations, a crash loses no text", async () => {
+  await cluster.waitUntilHealthy();
+  const servers = await cluster.getServers();
+  const proxy = await startNginx(
+    "http",
+    servers.map(({ httpUrl }) => httpUrl),
+    await readDocumentedLocations(),
+  );
+  onTestFinished(() => proxy.stop());
+  const stock = await connectStockEditor("notes", "crash", proxy.url);
+  const typing = await stock.editor.evaluate(({ doc }) =>
+    window.setInterval(() => doc.getText().insert(0, "x"), 20),
+  );
+
+  await cluster.stopServer(servers[2], "SIGKILL");
+  await cluster.startNode(servers[2].id);
+
+  await stock.tab.evaluate((typing) => clearInterval(typing), typing);
+  await stock.appendText("end");
+  const own = await loadEditor(openClient(url), "notes/docs/crash");
+  expect(own.getText()).toBe(await stock.getText());
+  expect(await stock.getErrors()).toBe("");
 });
 
 test("it cannot open a trimmed document", async () => {
