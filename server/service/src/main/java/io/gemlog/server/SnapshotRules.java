@@ -150,7 +150,7 @@ final class SnapshotRules {
     for (Row row : removed) {
       updates = updates.addUpdates(row.toRemoval());
       if (slots.hasBytes(log, row)) {
-        slotChanges.add(slots.createDelete(log.getSlotName(row.slotIndex())));
+        slotChanges.add(slots.createDelete(log, row.slotIndex()));
       }
     }
     if (added == null) {

@@ -13,8 +13,10 @@ import io.gemlog.protocol.snapshot.SnapshotCatalog.Row;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotSlots {
   private record Comparison(Row row, boolean equal) {}
+
+  private static final int MIN_CACHED_SEARCH_START = 64;
+  private static final int MAX_CACHED_LOG_COUNT = 16;
+
+  /** For the latest logs with many slots, an index below which none is free. */
+  private final SequencedMap<LogName, Integer> searchStartByLog = new LinkedHashMap<>();
 
   private final ShardStorage storage;
   private final PendingLogs pendingLogs;
@@ -135,14 +143,22 @@ final class SnapshotSlots {
 
   /** Returns the index of the lowest free slot, or {@link SnapshotCatalog#MAX_SLOT_COUNT}. */
   int findFreeIndex(LogName log) {
-    int index = 0;
+    int index = searchStartByLog.getOrDefault(log, 0);
     while (index < SnapshotCatalog.MAX_SLOT_COUNT && hasSlot(log.getSlotName(index))) {
       index++;
+    }
+    if (index >= MIN_CACHED_SEARCH_START) {
+      searchStartByLog.putLast(log, index);
+      if (searchStartByLog.size() > MAX_CACHED_LOG_COUNT) {
+        searchStartByLog.pollFirstEntry();
+      }
     }
     return index;
   }
 
-  LogChange createDelete(LogName slot) {
+  LogChange createDelete(LogName log, int index) {
+    searchStartByLog.computeIfPresent(log, (_, start) -> Math.min(start, index));
+    LogName slot = log.getSlotName(index);
     return LogChange.Reset.ofDelete(slot, getState(slot).lastEntryNumber());
   }
 
@@ -154,7 +170,7 @@ final class SnapshotSlots {
     for (int index = 0; index < SnapshotCatalog.MAX_SLOT_COUNT; index++) {
       LogName slot = log.getSlotName(index);
       if (hasSlot(slot)) {
-        deletes.add(createDelete(slot));
+        deletes.add(createDelete(log, index));
       } else if (!sealed
           && storage.tryLoadLogState(slot)
           && getState(slot).lastEntryNumber() == 0) {
