@@ -239,7 +239,7 @@ final class HttpProbes {
   }
 
   /** Returns the status, or 0 if the connection failed. */
-  private static int sendRequest(
+  static int sendRequest(
       Sweep sweep, HttpClient http, String method, String path, byte[] body, String... headers) {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(sweep.server.getHttpUrl() + path))

@@ -90,6 +90,8 @@ final class LimitSweepTest {
     return Stream.of(
             MessageProbes.createProbes(),
             WriteProbes.createProbes(),
+            LifecycleProbes.createProbes(),
+            ReaderProbes.createProbes(),
             HttpProbes.createProbes(),
             new MultiplexingProbes(Framing.HTTP2).createProbes(),
             new MultiplexingProbes(Framing.WEBSOCKET).createProbes())

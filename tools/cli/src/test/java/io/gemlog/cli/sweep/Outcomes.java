@@ -8,10 +8,13 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.RejectedException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -33,6 +36,12 @@ final class Outcomes {
 
   private final Map<String, LongAdder> counts = new ConcurrentHashMap<>();
   private final Map<String, Bounds> boundsByLog = new HashMap<>();
+  private final Queue<Consumer<GemlogClient>> checks = new ConcurrentLinkedQueue<>();
+
+  /** Adds assertions to {@link #verifyLogs}. */
+  void addCheck(Consumer<GemlogClient> check) {
+    checks.add(check);
+  }
 
   void countOutcome(String description) {
     String kind =
@@ -85,6 +94,7 @@ final class Outcomes {
             assertThat(requireNonNull(ends.get(log)).join())
                 .as("last entry number of log=%s", log)
                 .isBetween(bounds.acknowledged.sum(), bounds.unrefused.sum()));
+    checks.forEach(check -> check.accept(client));
   }
 
   @Override
