@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.RejectedException;
 import io.gemlog.http.stream.StreamErrors;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogIdentity;
@@ -125,16 +126,22 @@ public record ForkLinks(GemlogClient client) {
     CompletableFuture<Acknowledgment> deletion =
         client.deleteIf(log, condition.withExpectedProperties(UNLINKED));
     return deletion.exceptionallyCompose(
-        failure ->
-            StreamErrors.isUnexplainedConflict(failure)
-                ? client
-                    .getState(log)
-                    .thenCompose(
-                        state ->
-                            state.exists() && ForkProperties.isLinked(state)
-                                ? deleteLinkedLog(log, condition, state)
-                                : deletion)
-                : deletion);
+        failure -> {
+          if (failure instanceof RejectedException rejection
+              && rejection.getReason() == RejectedException.Reason.SEALED) {
+            // A sealed log reveals neither a conflict nor its links, so its name is not reserved.
+            return client.deleteIf(log, condition);
+          }
+          return StreamErrors.isUnexplainedConflict(failure)
+              ? client
+                  .getState(log)
+                  .thenCompose(
+                      state ->
+                          state.exists() && ForkProperties.isLinked(state)
+                              ? deleteLinkedLog(log, condition, state)
+                              : deletion)
+              : deletion;
+        });
   }
 
   private CompletableFuture<Acknowledgment> deleteLinkedLog(
