@@ -33,4 +33,4 @@ Each row is one run, and adds to the one above. Rows marked † ran under a prof
 
 - The restarting process needs 2.5 s before it is ready, so three copies in 3 s are out of reach.
 - Only a failed connection makes the client name its shards. After a pause, the takeovers come in their order. A suspension takes 1,024 shards per decision, also in order.
-- The first placement is still one decision, and 40,000 shards can cause an election. Dividing it needs staged configurations in the controllers' stored state, which was not built.
+- The first placement is still one decision, for which the [election timeout is longer](election-during-the-first-placement.md).

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader's event loop needs simulated time in proportion to the size of an entry. */
 class FirstPlacementTest {
@@ -21,9 +20,6 @@ class FirstPlacementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the leader decides all shards in one iteration of its loop, and sends no heartbeat",
-      withExceptions = AssertionError.class)
   void largePlacementCausesNoElection() {
     assertThat(listLeaderTerms(/* shardCount= */ 40_000)).hasSize(1);
   }

@@ -71,7 +71,7 @@ final class RaftReplica {
     this.peers = peers;
     this.state = state;
     this.changeListener = changeListener;
-    scheduler = new ScaledScheduler(loop, file, electionTimeoutNanos);
+    scheduler = new ScaledScheduler(loop, file, electionTimeoutNanos, state::getTimeoutFactor);
     generation = log.getEnd().generation();
     lastTermWithLeader = store.getTerm();
     RaftConfig config =

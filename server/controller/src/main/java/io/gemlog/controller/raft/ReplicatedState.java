@@ -8,4 +8,9 @@ public interface ReplicatedState {
 
   /** Replaces the whole state. */
   void restoreSnapshot(byte[] snapshot);
+
+  /** Returns the multiple of the election timeout for which the next entry may block a loop. */
+  default int getTimeoutFactor() {
+    return 1;
+  }
 }

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * Runs a Raft node on the event loop. MicroRaft configures its heartbeats in whole seconds, so its
@@ -22,9 +23,16 @@ final class ScaledScheduler extends Clock implements RaftNodeExecutor {
   private final EventLoop loop;
   private final FrameFile file;
   private final double speed;
+  private final IntSupplier timeoutFactors;
+  private int timeoutFactor = 1;
+  private long lastReadingNanos;
+  private long discountedNanos;
   private boolean stopped;
 
-  ScaledScheduler(EventLoop loop, FrameFile file, long electionTimeoutNanos) {
+  /** {@code timeoutFactors} slows the clock and not the timers, so heartbeats keep their rate. */
+  ScaledScheduler(
+      EventLoop loop, FrameFile file, long electionTimeoutNanos, IntSupplier timeoutFactors) {
+    this.timeoutFactors = timeoutFactors;
     this.loop = loop;
     this.file = file;
     this.speed = (double) TimeUnit.SECONDS.toNanos(ELECTION_TIMEOUT_SECONDS) / electionTimeoutNanos;
@@ -74,8 +82,13 @@ final class ScaledScheduler extends Clock implements RaftNodeExecutor {
   /** Starts past the election timeout, since MicroRaft reads time 0 as a heartbeat. */
   @Override
   public long millis() {
+    long nowNanos = loop.getNanoTime();
+    // The previous factor also covers the time in which the long entry itself was applied.
+    discountedNanos += (nowNanos - lastReadingNanos) / timeoutFactor * (timeoutFactor - 1);
+    lastReadingNanos = nowNanos;
+    timeoutFactor = timeoutFactors.getAsInt();
     return TimeUnit.SECONDS.toMillis(ELECTION_TIMEOUT_SECONDS)
-        + (long) (loop.getNanoTime() * speed / 1e6);
+        + (long) ((nowNanos - discountedNanos) * speed / 1e6);
   }
 
   @Override

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * a decision, up to the first entry with a {@link Command.Migrate}.
  */
 public final class ConfigurationLog implements ReplicatedState {
+  private static final int PLACED_SHARDS_PER_TIMEOUT = 10_000;
+
   /** Follows the timestamp of a decision. No command of release 0.1.0 has this tag. */
   private static final int DECISION_TAG = 64;
 
@@ -40,6 +42,14 @@ public final class ConfigurationLog implements ReplicatedState {
   /** Creates an empty state machine, which runs {@code changeListener} after each change. */
   public ConfigurationLog(Runnable changeListener) {
     this.changeListener = changeListener;
+  }
+
+  /** The first placement is one entry with every shard, and no request waits for a leader yet. */
+  @Override
+  public int getTimeoutFactor() {
+    return state.getView().getShardCount() > 0
+        ? 1
+        : 1 + state.getInitialShardCount() / PLACED_SHARDS_PER_TIMEOUT;
   }
 
   /** Returns the current state. Restoring a snapshot replaces the object. */
