@@ -63,7 +63,7 @@ With those changes, 60 servers with 8,000 shards on 5 contended cores formed wit
 
 In both, the most frequent reason for a removal was a slow disk. All 400 servers share one, and each syncs its view at every change, so every removal adds to the cause. That loop is inferred, and was not tested.
 
-**What remains.** A leader that is overloaded for 3 s still makes every server fetch the whole view, in any cluster.
+The fetch of the whole view was [fixed later](whole-view-after-a-stalled-leader.md).
 
 ## CPU at the density of `fleet`
 

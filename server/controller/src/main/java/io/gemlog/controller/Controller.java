@@ -86,6 +86,10 @@ public final class Controller implements Node {
   private volatile TenantRules tenantRules;
 
   private final long storedViewIndex;
+
+  /** Shows a server that reconnects whether this controller has restarted. It is not negative. */
+  private final long processId;
+
   private long leaderTerm;
   private @Nullable Leader leader;
 
@@ -105,10 +109,13 @@ public final class Controller implements Node {
             settings.get(NodeSettings.ADDRESS),
             settings.get(NodeSettings.CONTROLLERS));
     log = new ConfigurationLog(this::handleStateChange);
+    processId =
+        (Long.reverse(context.loop().getClockMillis()) ^ context.loop().getNanoTime())
+            & Long.MAX_VALUE;
     group =
         new RaftGroup(
             context,
-            createHello(context),
+            createHello(context, /* incarnation= */ 0),
             this::getBootstrapId,
             log,
             electionTimeoutNanos,
@@ -170,14 +177,14 @@ public final class Controller implements Node {
         leader == null ? null : leader.findRunningMembers());
   }
 
-  private static Hello createHello(NodeContext context) {
+  private static Hello createHello(NodeContext context, long incarnation) {
     Settings settings = context.settings();
     return new Hello(
         SessionMessage.PROTOCOL_VERSION,
         settings.get(NodeSettings.CLUSTER_ID),
         Role.CONTROLLER,
         settings.get(NodeSettings.ID),
-        0,
+        incarnation,
         context.loop().getClockMillis(),
         "");
   }
@@ -420,7 +427,9 @@ public final class Controller implements Node {
         return;
       }
       peer = hello;
-      connection.send(createHello(context).withBootstrapId(getBootstrapId()).toResponse(hello));
+      Hello response =
+          createHello(context, hello.role() == Role.SERVER ? Controller.this.processId : 0);
+      connection.send(response.withBootstrapId(getBootstrapId()).toResponse(hello));
 
       if (hello.role() == Role.SERVER) {
         serverIdsByConnection.put(connection, (int) hello.id());

@@ -3,6 +3,7 @@ package io.gemlog.protocol.message;
 import io.gemlog.protocol.Address;
 import io.gemlog.protocol.cluster.ClusterDelta;
 import io.gemlog.protocol.cluster.ClusterMetadata;
+import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerHistory;
 import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.codec.ByteWriter;
@@ -30,7 +31,8 @@ public sealed interface SessionMessage extends Message {
    * @param protocolVersion the highest version that the sender supports
    * @param clusterId empty from a client that accepts any cluster
    * @param id the node's id, or the client's random id
-   * @param incarnation a server's incarnation, or 0
+   * @param incarnation a server's incarnation; in a controller's response to a server, an id of its
+   *     process; otherwise 0
    * @param clockMillis the sender's clock, in Unix milliseconds
    * @param token a client's access token, a node's bootstrap id, or empty
    * @param history present in a registered server's response to a client
@@ -123,7 +125,10 @@ public sealed interface SessionMessage extends Message {
           ? null
           : "%s-%d has protocolVersion=%d, but its peer has protocolVersion=%d: releases cannot be mixed. To upgrade, stop every node, and then start them all with the new release"
               .formatted(
-                  role.name().toLowerCase(Locale.ROOT), id, protocolVersion, PROTOCOL_VERSION);
+                  role.name().toLowerCase(Locale.ROOT),
+                  role == Role.SERVER ? Partitions.getServerId((int) id) : id,
+                  protocolVersion,
+                  PROTOCOL_VERSION);
     }
 
     /**

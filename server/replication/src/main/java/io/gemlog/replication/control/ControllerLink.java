@@ -31,6 +31,7 @@ import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.runtime.NodeSettings;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,6 +117,12 @@ public final class ControllerLink {
   private boolean needsWholeView;
 
   private long leaderContactCount;
+
+  /** The process that last greeted this server from each address. */
+  private final Map<Address, ControllerProcess> processes = new HashMap<>();
+
+  /** {@code initialContactCount} is the {@link #leaderContactCount} at its first handshake. */
+  private record ControllerProcess(long id, long initialContactCount) {}
 
   public ControllerLink(NodeContext node, ViewTracker views) {
     this.node = node;
@@ -352,7 +359,7 @@ public final class ControllerLink {
             && unansweredSinceNanos < lastContactNanos - RESPONSE_TIMEOUT_NANOS;
     unansweredSinceNanos = Long.MAX_VALUE;
     everAccepted = true;
-    // A rollback restarts the controllers, so none has occurred if this connection is older than
+    // A rollback restarts the controllers, so none has occurred if this process is older than
     // the last contact.
     needsWholeView |=
         channel.initialContactCount == leaderContactCount && views.getView().getIndex() > 0;
@@ -492,7 +499,12 @@ public final class ControllerLink {
     }
 
     private void onEstablished(Hello hello) {
-      initialContactCount = leaderContactCount;
+      ControllerProcess known = processes.get(address);
+      if (known == null || known.id() != hello.incarnation() || known.id() == 0) {
+        known = new ControllerProcess(hello.incarnation(), leaderContactCount);
+        processes.put(address, known);
+      }
+      initialContactCount = known.initialContactCount();
       failures.remove(address);
       refusingAddresses.remove(address);
       clock.addReading(address, hello.clockMillis());
