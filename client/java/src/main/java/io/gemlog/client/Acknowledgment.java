@@ -7,8 +7,7 @@ import io.gemlog.protocol.LogCursor;
  *
  * @param firstEntryNumber the first new entry; {@code lastEntryNumber + 1} if the write added none
  * @param lastEntryNumber the log's last entry number after the write
- * @param copyCount the number of servers that held the write when it was acknowledged, or after a
- *     retry a lower bound
+ * @param copyCount the number of servers that held the write when it was acknowledged
  * @param cursor the position after {@code lastEntryNumber}
  * @param firstRetainedNumber the first entry that no trim or delete had removed, at the write or
  *     later

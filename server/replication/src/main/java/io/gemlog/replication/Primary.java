@@ -65,6 +65,7 @@ public final class Primary implements ReplicaRole {
   private final ReplicaSet replicaSet;
   private final MembershipPolicy policy;
   private final ReadQueue reads;
+  private final RetryCopyCounts retryCopyCounts;
   private final PrimaryListener listener;
   private State state = State.STARTING;
   private Set<LogName> undecidedLogs = Set.of();
@@ -111,6 +112,7 @@ public final class Primary implements ReplicaRole {
     this.announcesCommit = hasNewWitness(List.of());
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
     this.reads = new ReadQueue(context.reads(), replicaSet);
+    this.retryCopyCounts = new RetryCopyCounts(replica);
     this.listener = context.listeners().createListener(this);
     advanceCommit();
   }
@@ -149,9 +151,12 @@ public final class Primary implements ReplicaRole {
     return excludeSurplusCopies(replica.getCopyCount());
   }
 
-  /** Returns a number of copies that every record had when it committed, or has now. */
-  public int getMinCopyCount() {
-    return excludeSurplusCopies(replica.getMinCopyCount());
+  /**
+   * Returns a number of copies that the record of {@code requestId} had when it committed, or has
+   * now. A {@code requestId} of 0 stands for any record.
+   */
+  public int getCopyCountOfRetry(long clientId, long requestId) {
+    return excludeSurplusCopies(retryCopyCounts.getCopyCount(clientId, requestId));
   }
 
   /** During a move, the member that is about to leave does not count. */
@@ -395,6 +400,7 @@ public final class Primary implements ReplicaRole {
 
   @Override
   public void onReconfigured() {
+    retryCopyCounts.onReconfigured();
     List<OutboundStream> previousCopies = List.copyOf(replicaSet.getCopies());
     replicaSet.onReconfigured();
     if (previousCopies.equals(replicaSet.getCopies())) {

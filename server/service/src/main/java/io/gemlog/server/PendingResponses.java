@@ -30,7 +30,8 @@ final class PendingResponses {
       @Nullable Long fencingEpoch,
       int bytes,
       int excessBytes,
-      boolean retry) {}
+      boolean retry,
+      boolean relayed) {}
 
   private final ShardServices services;
   private final Primary primary;
@@ -107,7 +108,8 @@ final class PendingResponses {
             fencingEpoch,
             bytes,
             excess,
-            retry));
+            retry,
+            /* relayed= */ retry && write.writeId() != null));
     pendingBytes += bytes;
     services.admission.addPendingBytes(session, bytes);
   }
@@ -116,7 +118,7 @@ final class PendingResponses {
     long commitSequence = primary.getStorage().getCommitSequence();
     while (!responses.isEmpty() && responses.getFirst().sequence() <= commitSequence) {
       Response response = removeFirstResponse();
-      int copyCount = response.retry() ? primary.getMinCopyCount() : primary.getCopyCount();
+      int copyCount = response.retry() ? getCopyCountOfRetry(response) : primary.getCopyCount();
       services.metrics.add(Metric.SINGLE_COPY_WRITES_TOTAL, copyCount == 1 ? 1 : 0);
       int minCreditBytes =
           services.admission.getMinCreditBytes(
@@ -135,6 +137,12 @@ final class PendingResponses {
               response.fencingEpoch());
       response.session().send(result);
     }
+  }
+
+  /** A relayed write may have taken effect as the request of another session. */
+  private int getCopyCountOfRetry(Response response) {
+    return primary.getCopyCountOfRetry(
+        response.session().getClientId(), response.relayed() ? 0 : response.requestId());
   }
 
   /** Tells the clients of all pending writes to retry at the next primary. */

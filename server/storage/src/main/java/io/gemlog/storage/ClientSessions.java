@@ -10,6 +10,7 @@ import io.gemlog.protocol.shard.ShardRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,13 @@ public final class ClientSessions {
   public long getLastRequestId(long clientId) {
     Session session = sessions.get(clientId);
     return session == null ? 0 : session.lastRequestId;
+  }
+
+  /** Returns a copy of {@link #getLastRequestId} for all clients. */
+  public Long2LongHashMap copyLastRequestIds() {
+    Long2LongHashMap requestIds = new Long2LongHashMap(/* missingValue= */ -1);
+    sessionList.forEach(session -> requestIds.put(session.clientId, session.lastRequestId));
+    return requestIds;
   }
 
   /**
