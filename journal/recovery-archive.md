@@ -30,7 +30,9 @@ The same limit hid a wrong answer. A disk that had missed a rollback was compare
 
 ## Limits
 
-The archive is in every snapshot, so it is bounded: 32 MiB that the shards share, and then an equal share for each. While the controllers are down, a client or disk that is older than the view waits for them.
+The archive is in every snapshot, so it is bounded: 32 MiB that the shards share, and then an equal share for each. While the controllers are down, a disk that is older than the view waits for them.
+
+A client with such a cursor at first waited too, although its shard was healthy (`ArchiveOutageScenarioTest`). A member now fetches an abridged history in advance: one shard in each tick of 100 ms, only while no request waits, and up to a quarter of its cache, which is 32,768 recoveries or about 4 MiB. Beyond that, or directly after a recovery, the client still waits.
 
 ## Tests
 

@@ -267,6 +267,19 @@ public final class Replica {
   }
 
   /**
+   * Returns whether a forced recovery, whose view has {@code next}, may have discarded the
+   * installed configuration. It has not awaited this server then, which no primary knew as a
+   * member.
+   */
+  boolean hasDiscardedConfiguration(ShardConfiguration next) {
+    return !isRunningMember()
+        && next.recoveries().lineage().branchId() == configuration.recoveries().lineage().branchId()
+        && (next.epoch() < configuration.epoch()
+            || (next.version() <= configuration.version()
+                && !next.withWholeHistory(configuration.recoveries()).equals(configuration)));
+  }
+
+  /**
    * Adopts {@code next}, which decides any proposal and, if the epoch has risen, fences the old
    * one.
    */

@@ -1,6 +1,7 @@
 package io.gemlog.replication;
 
 import io.gemlog.protocol.cluster.ClusterDelta;
+import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.cluster.ShardConfiguration;
@@ -73,6 +74,8 @@ public final class Replicator {
   private final Set<Integer> recoveredShards;
 
   private int remainingWarmUpCount = WARM_UP_COUNT;
+  private long generation;
+  private int prefetchIndex;
   private long nanosSinceTick;
   private boolean closed;
 
@@ -182,6 +185,8 @@ public final class Replicator {
     recoveredShards.addAll(ReplicaSplitter.splitReplicas(context));
     context.peers().retireSupersededPeers(delta.servers());
     int serverId = context.self().serverId();
+    boolean isNewGeneration = generation != delta.index() / ClusterView.GENERATION_STEP;
+    generation = delta.index() / ClusterView.GENERATION_STEP;
     List<Replica> changedReplicas = new ArrayList<>();
     for (ShardConfiguration configuration : delta.shards()) {
       int shard = configuration.shard();
@@ -189,6 +194,10 @@ public final class Replicator {
           || replicasByShard.containsKey(shard)
           || recoveredShards.contains(shard)) {
         Replica replica = replicasByShard.computeIfAbsent(shard, this::createReplica);
+        if (isNewGeneration && replica.hasDiscardedConfiguration(configuration)) {
+          removeReplica(replica);
+          replica = replicasByShard.computeIfAbsent(shard, this::createReplica);
+        }
         replica.installConfiguration(configuration);
         changedReplicas.add(replica);
       }
@@ -266,6 +275,7 @@ public final class Replicator {
       watchPeers();
     }
     warmUpRemovalPaths();
+    prefetchNextHistory();
     drills.onTick(replicas, nowNanos);
     context.proposals().onTick(nowNanos);
     context.floors().onTick(nowNanos);
@@ -292,6 +302,17 @@ public final class Replicator {
     }
   }
 
+  /** Lets members verify old cursors while the controllers are down. */
+  private void prefetchNextHistory() {
+    if (!replicas.isEmpty()) {
+      prefetchIndex = (prefetchIndex + 1) % replicas.size();
+      Replica replica = replicas.get(prefetchIndex);
+      if (replica.isRunningMember()) {
+        context.controllers().getRecoveryArchive().prefetchHistory(replica.getConfiguration());
+      }
+    }
+  }
+
   private void dropUnneededData(Replica replica) {
     int shard = replica.getShard();
     Retention retention = new Retention(context, replica);
@@ -315,10 +336,15 @@ public final class Replicator {
   }
 
   private void dropReplica(Replica replica) {
+    removeReplica(replica);
+    storage.dropShard(replica.getShard());
+  }
+
+  /** Keeps the stored data of {@code replica}. */
+  private void removeReplica(Replica replica) {
     replica.close();
     replicas.remove(replica);
     replicasByShard.remove(replica.getShard());
-    storage.dropShard(replica.getShard());
   }
 
   private @Nullable ShardStorage findSource(int shard, long throughSequence) {

@@ -2,6 +2,7 @@ package io.gemlog.replication.control;
 
 import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.RecoveryHistory;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.protocol.cluster.ShardLineage;
 import io.gemlog.protocol.message.ControlMessage;
 import io.gemlog.protocol.message.ControlMessage.FetchRecoveries;
@@ -28,6 +29,8 @@ public final class RecoveryArchiveClient {
   /** About 16 MiB of heap. */
   private static final int MAX_CACHED_RECOVERIES = 1 << 17;
 
+  private static final int MAX_PREFETCHED_RECOVERIES = MAX_CACHED_RECOVERIES / 4;
+
   private final EventLoop loop;
   private final ClusterView view;
   private final Consumer<ControlMessage> sender;
@@ -52,6 +55,15 @@ public final class RecoveryArchiveClient {
   public @Nullable RecoveryHistory findHistory(int shard) {
     RecoveryHistory latest = view.getShard(shard).recoveries();
     return latest.isAbridged(view.getShardCount()) ? findWholeHistory(shard, latest) : latest;
+  }
+
+  /** Fetches the history of {@code shard}, unless that would delay or evict a requested one. */
+  public void prefetchHistory(ShardConfiguration shard) {
+    if (requestedShards.isEmpty()
+        && (cachedCount < MAX_PREFETCHED_RECOVERIES || resultsByShard.containsKey(shard.shard()))
+        && shard.recoveries().isAbridged(view.getShardCount())) {
+      var _ = findHistory(shard.shard());
+    }
   }
 
   /** Like {@link #findHistory}, for a configuration with the abridged history {@code latest}. */

@@ -10,7 +10,6 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.verification.scenario.ShardScenario;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controllers are down, and the shard has had more recoveries than the view lists. */
 final class ArchiveOutageScenarioTest extends ShardScenario {
@@ -39,9 +38,6 @@ final class ArchiveOutageScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the controllers hold the recoveries that precede those in the view",
-      withExceptions = AssertionError.class)
   void healthyShardVerifiesAnOldCursor() {
     var verification = client.verifyCursor(LOG, oldCursor);
     runFor(ofSeconds(35));

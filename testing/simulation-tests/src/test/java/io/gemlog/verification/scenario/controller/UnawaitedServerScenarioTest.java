@@ -9,7 +9,6 @@ import io.gemlog.verification.scenario.ShardScenario;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a spare server has seen the last decision, and it is cut off during a forced recovery. */
 final class UnawaitedServerScenarioTest extends ShardScenario {
@@ -36,9 +35,6 @@ final class UnawaitedServerScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a shard whose servers all kept running keeps the adopted, lower version",
-      withExceptions = IllegalStateException.class)
   void spareKeepsRunningWhenItReconnects() {
     var process = spare.getMachine().getProcess();
     spare.endSupervision();
@@ -47,5 +43,7 @@ final class UnawaitedServerScenarioTest extends ShardScenario {
     runFor(ofSeconds(10));
 
     assertThat(process.getFailure()).isNull();
+    powerOff(backup2);
+    assertThat(append("b").copyCount()).isEqualTo(3);
   }
 }
