@@ -27,7 +27,22 @@ A tester of the first rule (a model) found two more histories.
 1. Both backups lose power, and the primary continues alone. Its disk is lost, and the controllers return with copies from the instant at which the backups stopped.
 2. The same with five servers, where the primary had gained two new members, which start late.
 
-Every surviving byte of the first history equals that after a power cut at that instant which costs the primary's disk. No rule can continue in one and wait in the other, so the shard waits in both. Only the operator knows whether the controllers' disks were restored.
+The first gives a proof that no automatic rule exists. Let L be any member of a shard, and t an instant at which every disk is idle.
+
+| | History A | History B |
+|---|---|---|
+| At t | Every machine loses power. | Every server but L loses power, and the controllers' disks are copied. |
+| Then | Nothing happens. | The controllers let L continue alone, and it acknowledges entry n + 1. |
+| Before the restart | L's disk is lost. | L's disk is lost, and the controllers reboot with the copies. |
+| Correct answer | The next entry is n + 1. | That number must not be issued again. |
+
+Every surviving disk has the same bytes in both, no boot marker is left, and the clocks may be wrong. So the cluster acts alike in both, and it must wait in B. Only the operator knows whether the controllers' disks were restored. The proof holds for any size of cluster, and for every shard of which L is a member. It has three premises, and the wait is limited accordingly:
+
+| Premise | Without it |
+|---|---|
+| Several controllers have rebooted | One that has only crashed proves its disk complete, and no shard waits. |
+| L could have continued the shard | Shards of which it is no copy or possible successor do not wait. A lost witness counts, since it can reopen a fenced shard from a replica that it has as a learner or a former member. |
+| One server may acknowledge alone | With `min-replicas` of 2 on every server, a second view would show the decision. The wait remains, since the controllers cannot know the setting with which L last ran. |
 
 In the second, the late servers have the entries. A fence above all lost versions would have made them discard those, so `LostViewRules` first keeps the shard frozen until every server has shown its view, and adopts the latest. Then it fences the shard with `mayBeSuperseded`, if a server of that configuration has lost its view.
 

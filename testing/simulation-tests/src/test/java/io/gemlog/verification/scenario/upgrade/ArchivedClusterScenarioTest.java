@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.message.ControlMessage.Report;
+import io.gemlog.protocol.message.ControlMessage.StoredView;
+import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ClusterScenario;
@@ -82,6 +85,16 @@ final class ArchivedClusterScenarioTest {
     }
   }
 
+  /** The controllers record their boots only after the migration, and so after a registration. */
+  @Test
+  void serverThatHasNotLearnedThatItIsReadyKeepsItsView() {
+    ArchivedCluster archived =
+        new ArchivedCluster("0.1.0-crashed", ArchivedCluster::delayReadiness);
+    archived.runFor(ofSeconds(5));
+
+    archived.assertWholeAndWritable();
+  }
+
   /** A second migration would assign another bootstrap id, and then refuse every server. */
   @Test
   void controllerDisksFromBeforeTheMigrationNeedAForcedRecovery() {
@@ -115,6 +128,20 @@ final class ArchivedClusterScenarioTest {
 
     void keepFirstServerDown() {
       cluster.getServer(1).setDowntime(Duration.ofDays(1));
+    }
+
+    /** Drops the views of each server from its first report until it has shown its stored one. */
+    void delayReadiness() {
+      for (ClusterNode server : cluster.getServers()) {
+        var reports = messages.select(Report.class).from(server);
+        var views = messages.select(StoredView.class).from(server);
+        messages
+            .select(ViewUpdate.class)
+            .to(server)
+            .where(_ -> reports.wasSent() && !views.wasSent())
+            .drop();
+        simulation.schedule(ofSeconds(4), () -> resetControllerConnections(server));
+      }
     }
 
     /** Each cut hits about half of the nodes, within the time that a migration takes. */
