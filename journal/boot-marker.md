@@ -53,6 +53,8 @@ After a power cut, a server that stays down blocks its shards until `declare-los
 
 A salvage can now replace a confirmation although every copy set has a disk left. If the salvaging member then loses its disk before another has joined, the seal is gone and the shard needs a second salvage, which finds the former holders' records again. The simulator reported that as a needless command (seed 75 of `6292ca45`, 53126403 of `a72291db`), since every earlier salvage had implied a lost copy set. It now counts such a shard as stranded.
 
+That second salvage is necessary. The lost disk may have had the only copy of entries that were read after the first, so continuing without it is a new loss, and only an operator knows that it will not return. `LostSealScenarioTest` first expected no such command. It now shows that loss, and that the second salvage keeps the rest.
+
 The fault that rolls a disk back without a reboot counted as always detected. In seed 50781858 of `a72291db`, the machine lost power before the next start, the other member's disk was emptied, and the simulated operator confirmed the old disk with `admin reopen`. That is a rollback across a reboot with a false confirmation. Budgeting the fault as an undetected rollback would have kept it off every last disk, so the simulator instead empties the disk in that one case.
 
 One more random number in the controllers also broke two unrelated scenarios. One allowed 600 ms for a takeover that is documented to take up to 625 ms, and failed for 4 of 6 seeds. The other depended on a race in its setup.

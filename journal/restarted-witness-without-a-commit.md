@@ -7,4 +7,4 @@
 - **The model:** `reboots.pml` needed no change. Its `established_witnesses` survive every restart, so it has always checked this rule, and the code was stricter. `controller-reboots`, `ESTABLISHED_WITNESS` and `STORED_APPOINTMENT` were run again.
 - **Rejected:** A record in the segment, which would shift its sequences against the shard's.
 - **Cost:** One small entry in the witness's write-ahead log for each appointment. Nothing waits for it.
-- **Test:** `RestartedWitnessScenarioTest`, which also shows that a witness that was not told still waits.
+- **Test:** `RestartedWitnessScenarioTest`, which also shows that a witness that was not told still waits, unless the returning member's disk is [provably complete](unreached-witnesses.md).

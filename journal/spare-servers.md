@@ -63,7 +63,7 @@ The measure is a sweep in the simulator: a primary is cut from all servers but o
 
 It costs one message of a few bytes for each witness when a primary changes its copies. The witness first kept the fact only in memory, and now [stores it](restarted-witness-without-a-commit.md). This was not run on real processes.
 
-**What remains.** If every witness is cut off as it is appointed, none has a segment, and no server but the primary can bound the commits. `UnreachedWitnessesScenarioTest` is expected to fail.
+If every witness is cut off as it is appointed, none has a segment. That needed [another proof](unreached-witnesses.md).
 
 **The model.** With five versions, `reboots.pml` first violated P2 with this step. The model had kept a witness established after adopting a configuration without it, whereas the code takes a bound only from a current witness. The adoption now clears that state.
 

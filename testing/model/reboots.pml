@@ -71,6 +71,9 @@ byte proposed_successors[SERVERS];
 byte established_witnesses;
 byte tails[SERVERS];
 
+/* A bit for each set of copies since the last one without a witness. 0 after the reboot. */
+byte copy_sets;
+
 /* History: the property reads it, and the protocol does not. */
 byte commit_count;
 
@@ -116,6 +119,9 @@ inline publish_copies(new_members, new_copies, proposer) {
   log.current.is_fenced = false;
   log.current.members = new_members;
   log.current.copies = new_copies;
+  WHEN(!has_rebooted)
+    copy_sets = (new_members == new_copies && !IS_SINGLE(new_copies) -> 0 : copy_sets) | SET(new_copies)
+  END;
   log.floor = (IS_SINGLE(new_copies) -> tails[proposer] : 0);
   is_floor_outdated = false
 }
@@ -147,7 +153,11 @@ inline try_commit(p) {
 
 /* `s` has the highest tail of `responders`. */
 inline try_reopen(s, responders) {
-  found = ((responders & (HAS(ESTABLISHED_WITNESS)
+  found = copy_sets != 0;
+  for (i : 1 .. ALL_SERVERS) {
+    found = found && (!CONTAINS(copy_sets, i) || (i & responders) != 0)
+  }
+  found = (found || (responders & (HAS(ESTABLISHED_WITNESS)
       -> log.current.members | established_witnesses : log.current.copies)) != 0
     || (IS_SINGLE(log.current.copies) && tails[s] >= log.floor && !is_floor_outdated));
   for (i : 0 .. SERVERS - 1) {
@@ -292,6 +302,7 @@ init {
     log.current.version = 1;
     log.current.members = SET(0) | SET(1);
     log.current.copies = log.current.members;
+    copy_sets = SET(log.current.copies);
     copy_configuration(log.current, snapshot.current);
     for (index : 0 .. SERVERS - 1) {
       store_view(index);
@@ -308,6 +319,7 @@ end:
   /* Without the step above directly before it, this is a rollback. */
   :: d_step { !has_rebooted ->
       has_rebooted = true;
+      copy_sets = 0;
       copy_configuration(snapshot.current, log.current);
       log.floor = snapshot.floor;
       clear_configuration(snapshot.current);

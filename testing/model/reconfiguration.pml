@@ -49,8 +49,10 @@ inline propose_subset(s, new_primary, new_members) {
   END
 }
 
-#define CAN_ADD(p, s) (CAN_PROPOSE(p) && IS_SERVING(p) && !CONTAINS(VIEW(p).members, s) \
-  && processes[p].acknowledged[s] >= logs[p].commit)
+/* Below `min-replicas`, a learner joins before the epoch's first record has committed. */
+#define CAN_ADD(p, s) (CAN_PROPOSE(p) && IS_PRIMARY(p) && !CONTAINS(VIEW(p).members, s) \
+  && processes[p].acknowledged[s] >= logs[p].commit \
+  && (!HAS(JOIN_EPOCH) || IS_IN_OWN_EPOCH(p, processes[p].acknowledged[s])))
 
 inline propose_joiner(p, joiner) {
   processes[p].proposed_members = VIEW(p).members | SET(joiner);

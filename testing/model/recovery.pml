@@ -145,7 +145,8 @@ proctype run_server(byte s) {
   od
 }
 
-#define CAN_ADD(p, learner) (CAN_PROPOSE(p) && IS_SERVING(p) && !CONTAINS(CURRENT.members, learner) \
+#define CAN_ADD(p, learner) (CAN_PROPOSE(p) && IS_PRIMARY(p) && !CONTAINS(CURRENT.members, learner) \
+  && REPLICA(p).epochs[REPLICA(p).tail] == VIEW(p).epoch \
   && SIZE(CURRENT.members) < COPIES && !IS_EXCLUDED(REPLICA(learner)))
 
 proctype run_pair(byte s; byte peer) {

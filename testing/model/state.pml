@@ -51,6 +51,7 @@
 #define FLOOR_PROOF 14
 #define CAP_BY_POSITION 15
 #define STREAM_INCARNATION 18
+#define JOIN_EPOCH 19
 /* These remove an exclusion from the properties instead. */
 #define ROLLBACK_EXCLUSION 16
 #define REPLACEMENT_EXCLUSION 17

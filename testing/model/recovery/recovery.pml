@@ -21,7 +21,7 @@ inline publish_fence(proposer) {
     && (!HAS(WITNESS_EPOCH) || SEGMENT(s).epochs[SEGMENT(s).tail] >= SEGMENT(s).stream_epoch))))
 
 hidden byte tail_count, lost_holders, complete_holders, has_every_record, tolerates_rollback;
-hidden byte reaches_floor, has_all_responses, has_all_copies, is_plausible;
+hidden byte reaches_floor, has_all_responses, has_all_copies, is_plausible, covers_copy_sets;
 
 /* Sets `highest`, `is_proven`, `is_plausible` and `has_all_responses` from the inventories of
  * `responders`, without the segments of the servers in `omitted`. */
@@ -54,8 +54,11 @@ inline evaluate_inventories(responders, omitted) {
   has_every_record = omitted == 0 || !HAS(OMISSION_BOUND);
   tolerates_rollback = has_every_record;
   reaches_floor = true;
+  covers_copy_sets = omitted == 0;
   for (i : 1 .. ALL_SERVERS) {
     WHEN(CONTAINS(copy_sets, i))
+      covers_copy_sets = covers_copy_sets && ((i & responders & complete_holders) != 0
+        || (!HAS(EVERY_COPY_SET) && i != COPY_SET(CURRENT)));
       reaches_floor = reaches_floor && (SIZE(i) > 1 || !HAS(RAISED_FLOOR) || highest >= raised_floor);
       has_every_record = has_every_record && (SIZE(i) == 1 || !HAS(SURVIVING_DISK) || (i & ~lost_holders) != 0);
       tolerates_rollback = tolerates_rollback && (SIZE(i) == 1 || !HAS(SURVIVING_DISK)
@@ -64,7 +67,7 @@ inline evaluate_inventories(responders, omitted) {
   }
   is_plausible = (highest / 8 >= seal_epoch && has_all_responses && reaches_floor
     && (has_every_record || tail_count > 0));
-  is_proven = highest / 8 >= seal_epoch && (is_proven
+  is_proven = highest / 8 >= seal_epoch && (is_proven || covers_copy_sets
     || (is_plausible && (tolerates_rollback || !HAS(LAST_DISK)))
     || (SIZE(COPY_SET(CURRENT)) == 1 -> highest >= floor_position
       : (tail_count > 0 && !HAS(TWO_TAILS)) || (tail_count > 1 && (has_all_copies || TIMED_WAIT || !HAS(THIRD_COPY)))))

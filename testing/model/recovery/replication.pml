@@ -146,6 +146,10 @@ inline copy_to_learner(p, learner) {
     store_record(REPLICA(p), REPLICA(learner), i);
     REPLICA(learner).commit = i
   }
+  /* Below `min-replicas`, it joins before the epoch's first record has committed. */
+  for (i : REPLICA(learner).commit + 1 .. (IS_SERVING(p) -> 0 : REPLICA(p).tail)) {
+    store_record(REPLICA(p), REPLICA(learner), i)
+  }
   skip
 }
 

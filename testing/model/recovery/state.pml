@@ -64,6 +64,7 @@
 #define MARKER_CHAIN 33
 #define BOOT_MARKER 34
 #define UNCONFIRMED_KEPT 22
+#define EVERY_COPY_SET 23
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif

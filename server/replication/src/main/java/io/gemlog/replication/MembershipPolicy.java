@@ -100,15 +100,20 @@ final class MembershipPolicy {
         || removeFailedCopies()
         || addWitnesses()
         || removeFullWitness()
-        || replica.getStorage().getCommitSequence() < epochStartSequence) {
+        || (!hasEpochCommit() && replica.hasMinReplicas())) {
       return;
     }
     startWaitingStream();
     if (replicaSet.hasJoiningLearners()) {
       addLearners();
-    } else if (!avoidFailingDisk() && !avoidSlowPath() && !avoidCutPath()) {
+    } else if (hasEpochCommit() && !avoidFailingDisk() && !avoidSlowPath() && !avoidCutPath()) {
       moveToTargets();
     }
+  }
+
+  /** Below {@code min-replicas}, that commit waits for a learner, which therefore joins first. */
+  private boolean hasEpochCommit() {
+    return replica.getStorage().getCommitSequence() >= epochStartSequence;
   }
 
   private boolean isLagging(OutboundStream learner) {
@@ -178,12 +183,12 @@ final class MembershipPolicy {
 
   /** Commits wait for such a learner, so it stays at the commit point. */
   private void addLearners() {
+    // An earlier primary may have committed any of the inherited records.
+    long joinSequence = Math.max(replicaSet.getJoinSequence(), epochStartSequence);
     List<Member> joiners =
         replicaSet.getLearners().stream()
             .filter(
-                learner ->
-                    learner.isAwaited()
-                        && learner.getAcknowledgedSequence() >= replicaSet.getJoinSequence())
+                learner -> learner.isAwaited() && learner.getAcknowledgedSequence() >= joinSequence)
             .map(OutboundStream::getMember)
             .toList();
     if (joiners.isEmpty()) {
@@ -379,7 +384,7 @@ final class MembershipPolicy {
     if (!configuration.getBackups().isEmpty()
         && areCopiesHealthy()
         && !replicaSet.hasJoiningLearners()
-        && replica.getStorage().getCommitSequence() >= epochStartSequence) {
+        && hasEpochCommit()) {
       proposePrimary(configuration.selectSuccessor(), reason);
     }
   }

@@ -86,10 +86,8 @@ record WitnessSelector(ReplicationContext context, ShardConfiguration configurat
           || removed.contains(member)
           || isRepresentedBySibling(member.serverId())
           || !mayStoreCopy(member)
-          || (copySet.size() >= context.settings().minReplicas()
-              && (full
-                  || WitnessRanking.hasReachedIncarnationLimit(
-                      context.view(), configuration, member)))) {
+          || (full && copySet.size() >= context.settings().minReplicas())
+          || WitnessRanking.hasReachedIncarnationLimit(context.view(), configuration, member)) {
         continue;
       }
       boolean responsive =

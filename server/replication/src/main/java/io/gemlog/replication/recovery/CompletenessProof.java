@@ -42,6 +42,7 @@ public record CompletenessProof(
   public boolean isCertain() {
     Fence fence = requireNonNull(configuration.fence());
     return countBounds(CommitBound.CERTAIN) > 0
+        || hasCompleteDiskOfEachCopySet()
         || (configuration.getCopyCount() == 1
             && fence.floorExact()
             && (!fence.floorOutdated() || hasAllCopies())
@@ -64,10 +65,31 @@ public record CompletenessProof(
    */
   public boolean hasAwaitedResponder() {
     return hasAllHolders()
+        || hasCompleteDiskOfEachCopySet()
         || (configuration.getCopyCount() == 1
             ? !Collections.disjoint(inventories.keySet(), configuration.getHolders())
             : inventories.entrySet().stream()
                 .anyMatch(entry -> isEstablishedCopy(entry.getKey(), entry.getValue())));
+  }
+
+  /**
+   * Such a disk has every record that its copy set has committed, which is none if it is that of a
+   * witness that no stream has reached. Controllers with old disks await one of the sets.
+   */
+  private boolean hasCompleteDiskOfEachCopySet() {
+    return !hasOmittedSegments
+        && requireNonNull(configuration.fence()).floorExact()
+        // A holder may have dropped records that disagreed with a recovery.
+        && configuration.recoveries().points().stream()
+            .allMatch(point -> reachesPosition(point.tail()))
+        && configuration.getCopySets().stream()
+            .allMatch(copySet -> copySet.stream().anyMatch(this::hasUsableCompleteDiskOf));
+  }
+
+  private boolean hasUsableCompleteDiskOf(Member member) {
+    return hasDiskOf(member)
+        && hasCompleteDiskOf(member)
+        && requireNonNull(inventories.get(member.serverId())).usable();
   }
 
   private boolean isEstablishedCopy(int serverId, Inventory inventory) {

@@ -8,7 +8,6 @@ import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ShardScenario;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The primary replaces both backups by witnesses that none of its messages reaches. */
 final class UnreachedWitnessesScenarioTest extends ShardScenario {
@@ -19,10 +18,38 @@ final class UnreachedWitnessesScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no witness has a segment, so only the primary can prove the commits",
-      withExceptions = AssertionError.class)
   void shardKeepsThreeCopies() {
+    replaceBackupsByUnreachedWitnesses();
+
+    var append = client.append(LOG, encode("b"));
+    runFor(ofSeconds(10));
+
+    assertThat(awaitResult(append).copyCount()).isEqualTo(3);
+  }
+
+  @Test
+  void shardRecoversWithoutThePrimary() {
+    replaceBackupsByUnreachedWitnesses();
+
+    powerOff(primary);
+
+    assertThat(append("b").copyCount()).isEqualTo(3);
+    assertEntries("a", "b");
+  }
+
+  @Test
+  void shardWaitsIfNoMemberOfTheFirstCopySetResponds() {
+    replaceBackupsByUnreachedWitnesses();
+
+    powerOff(primary, backup1, backup2);
+    assertUnavailable();
+
+    restart(primary);
+    recoverCluster();
+    assertThat(decode(awaitResult(client.read(LOG, 1, 1)).entries())).containsExactly("a");
+  }
+
+  private void replaceBackupsByUnreachedWitnesses() {
     messages
         .select(Propose.class)
         .where(propose -> propose.proposer().serverId() != primary.getId())
@@ -34,17 +61,14 @@ final class UnreachedWitnessesScenarioTest extends ShardScenario {
     cutFromPrimary(backup2);
     waitForMembers(primary);
     messages.stopDropping();
-
-    var append = client.append(LOG, encode("b"));
-    runFor(ofSeconds(10));
-
-    assertThat(awaitResult(append).copyCount()).isEqualTo(3);
   }
 
   private void cutFromFirstWitnesses() {
-    getConfiguration().witnesses().stream()
-        .filter(witness -> witness.sinceVersion() <= SECOND_REMOVAL_VERSION)
-        .forEach(witness -> cutFromPrimary(cluster.getServer(witness.member().serverId())));
+    if (getConfiguration().version() <= SECOND_REMOVAL_VERSION) {
+      getConfiguration()
+          .witnesses()
+          .forEach(witness -> cutFromPrimary(cluster.getServer(witness.member().serverId())));
+    }
   }
 
   private void cutFromPrimary(ClusterNode server) {

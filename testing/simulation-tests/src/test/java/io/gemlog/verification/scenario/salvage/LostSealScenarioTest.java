@@ -8,7 +8,6 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.verification.scenario.ShardScenario;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The member that has salvaged the shard loses its disk before another server has copied it. */
 final class LostSealScenarioTest extends ShardScenario {
@@ -37,10 +36,15 @@ final class LostSealScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the disk of the salvaging member has the seal",
-      withExceptions = AssertionError.class)
-  void shardNeedsNoSecondSalvage() {
-    assertThat(getBlockedShards()).noneMatch(blocked -> blocked.advisesSalvageOf(0));
+  void onlyAnOperatorGivesUpTheEntryThatSurvivedTheFirstSalvage() {
+    assertThat(readDisk(backup2)).containsExactly("a");
+    assertUnavailable();
+
+    salvageAsAdvised();
+
+    assertThat(decode(readSurvivingEntries(LOG))).containsExactly("a");
+    acceptLoss();
+    awaitResult(client.delete(LOG));
+    assertThat(append("c").lastEntryNumber()).isGreaterThan(3);
   }
 }

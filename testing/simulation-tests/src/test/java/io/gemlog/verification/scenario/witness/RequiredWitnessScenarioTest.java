@@ -3,6 +3,7 @@ package io.gemlog.verification.scenario.witness;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
@@ -12,8 +13,10 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.durability.DiskImage;
 import io.gemlog.verification.scenario.ClusterScenario;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** As in {@link RestartingWitnessScenarioTest}, but {@code min-replicas} needs the witness. */
 final class RequiredWitnessScenarioTest extends ClusterScenario {
@@ -29,24 +32,28 @@ final class RequiredWitnessScenarioTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "min-replicas overrides the limit, so each restart adds a segment to a written shard",
-      withExceptions = AssertionError.class)
   void segmentsOfAWrittenShardAreLimited() {
     ClusterNode restarting = cluster.getServer(2);
     GemlogClient client = createCaller(cluster.getServerAddresses()).client();
     messages.select(FetchSnapshot.class).drop();
     messages.select(RequestStream.class).drop();
 
+    List<CompletableFuture<Acknowledgment>> appends = new ArrayList<>();
     for (int count = 0; count <= MAX_SEGMENT_COUNT; count++) {
       restarting.getMachine().crash();
       restart(restarting);
+      appends.add(client.append("log", encode("a")));
       runFor(ofSeconds(2));
-      awaitResult(client.append("log", encode("a")));
     }
+    assertThat(appends.getFirst()).isCompleted();
 
     Segments segments = new Segments(DiskImage.open(restarting).orElseThrow().storage(), 1 << 20);
     assertThat(segments.getRanges(cluster.getMonitor().getShardOf("log").shard()))
         .hasSizeLessThanOrEqualTo(MAX_SEGMENT_COUNT);
+
+    messages.stopDropping();
+    restart(restarting);
+    assertThat(awaitResult(appends.getLast()))
+        .isEqualTo(new Acknowledgment(appends.size(), appends.size(), /* copyCount= */ 2));
   }
 }

@@ -20,7 +20,7 @@ final class RestartedWitnessScenarioTest extends ShardScenario {
 
   @Test
   void witnessThatWasToldOfItsStoredAppointmentReopensTheShard() {
-    crashCopiesBeforeCommit();
+    crashCopiesBeforeCommit(() -> powerOff(backup2));
 
     assertEntries("a");
     assertThat(append("b").lastEntryNumber()).isEqualTo(2);
@@ -29,7 +29,7 @@ final class RestartedWitnessScenarioTest extends ShardScenario {
   @Test
   void witnessThatWasNotToldWaitsForAMember() {
     messages.select(AppointmentStored.class).drop();
-    crashCopiesBeforeCommit();
+    crashCopiesBeforeCommit(() -> powerOff(backup2));
 
     runFor(ofSeconds(30));
     assertThat(getConfiguration().fence()).isNotNull();
@@ -37,9 +37,18 @@ final class RestartedWitnessScenarioTest extends ShardScenario {
     assertEntries("a");
   }
 
-  private void crashCopiesBeforeCommit() {
+  @Test
+  void witnessThatWasNotToldReopensTheShardWithACompleteDiskOfTheEarlierCopySet() {
+    messages.select(AppointmentStored.class).drop();
+    crashCopiesBeforeCommit(() -> crash(backup2));
+
+    assertEntries("a");
+    assertThat(append("b").lastEntryNumber()).isEqualTo(2);
+  }
+
+  private void crashCopiesBeforeCommit(Runnable stopBackup2) {
     var acknowledgments = messages.select(Acknowledge.class).from(backup1).drop();
-    crash(backup2);
+    stopBackup2.run();
     waitForMembers(primary, backup1);
     runFor(ofMillis(50));
     assertThat(getConfiguration().findWitness(witness.getId())).isNotNull();
