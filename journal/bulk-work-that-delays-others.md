@@ -14,4 +14,8 @@ The mechanisms were derived from the code and the simulator, and not confirmed o
 
 ## Attempts
 
-The import has since been [fixed](admission-under-overload.md#small-saves-beside-an-import). Before that, a tester tried a credit of at least 64 KiB and a bypass of the queue for small writes. That passed its script, but has no bound with many clients, and edits that share the importer's client still failed. No fix of the others has been tried. HTTP forks now [copy fewer pages at once](memory-of-http-forks.md), but Java's are not limited.
+The import has since been [fixed](admission-under-overload.md#small-saves-beside-an-import). Before that, a tester tried a credit of at least 64 KiB and a bypass of the queue for small writes. That passed its script, but has no bound with many clients, and edits that share the importer's client still failed. HTTP forks now [copy fewer pages at once](memory-of-http-forks.md), but Java's are not limited.
+
+**Forks.** A client repeated a timed-out page up to four times, as long as its other forks were storing pages. In each of three seeds, one or two of the six forks still failed, so the change was dropped. Probably the fork that has just stored a page sends its next at once, while the refused ones back off. A fix needs turns among the forks. In the client, a fork to an unavailable shard would then hold up the others, and at the server, a refusal loses a write's position.
+
+**Deleted names.** Not attempted. Tables in tiers would bound the rewrites, but each lookup, the scrub, the erasure and the purge of a moved half would have to combine several, and a mistake reuses entry numbers.

@@ -37,7 +37,7 @@ final class PrefixReserve {
   /** Returns the most that a log in {@code state} takes of an index. */
   static long estimateBytes(LogState state) {
     LogProperties summary = PropertySummary.summarizeProperties(state.properties());
-    return LogIndex.MAX_BYTES_PER_LOG
+    return (long) LogIndex.MAX_BYTES_PER_LOG
         + (summary.isEmpty() ? 0 : SUMMARY_BYTES + summary.estimateBytes())
         + (LifecycleProperties.needsTimer(state) ? LogIndex.TIMER_BYTES : 0);
   }

@@ -13,6 +13,7 @@ import io.gemlog.storage.change.EncodedChange;
 import io.gemlog.storage.change.StoreKey;
 import io.gemlog.storage.index.DeletedNames;
 import io.gemlog.storage.index.IndexCompactor;
+import io.gemlog.storage.index.IndexUpdate;
 import io.gemlog.storage.index.LogIndex;
 import io.gemlog.storage.index.NameHasher;
 import io.gemlog.storage.property.PropertyLoader;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,8 @@ public record RedundancyCheck(
     Function<LogName, NameHasher.Fingerprint> fingerprints,
     @Nullable List<Run> propertyRuns)
     implements QueryExecutor.Query<Boolean> {
+
+  private record IndexedLog(long sequence, LogState state) {}
 
   /** The result of applying the changes of one log. */
   private static final class Replay {
@@ -89,49 +93,58 @@ public record RedundancyCheck(
 
   @Override
   public Boolean run(ShardView view) throws DamagedChunkException {
-    LogIndex index = new LogIndex();
-    if (!tryLoadIndex(index)) {
+    try {
+      return compareLogs(view);
+    } catch (IOException _) {
       return false;
     }
+  }
+
+  private boolean compareLogs(ShardView view) throws DamagedChunkException, IOException {
+    LogIndex index = new LogIndex();
+    index.reserveCapacity(encodedIndex.logCount());
+    index.applyUpdates(new ByteReader(encodedIndex.updates()), /* onRemoval= */ _ -> {});
     ResetTable resets = ResetTable.load(view.runs(), view.replicaId());
     Set<ChunkId> skippedChunks = new HashSet<>(view.repairedChunks());
     damagedChunks.forEach(chunk -> skippedChunks.add(chunk.getId()));
     ChangeCursor cursor = view.skipChunks(skippedChunks).includeSiblings().openFullCursor();
-    int logCount = 0;
+    long logCount = 0;
     for (EncodedChange change = cursor.seekFirst(); change != null; ) {
       Replay replay = new Replay(change.key().name());
       for (; change != null && change.key().name().equals(replay.name); change = cursor.next()) {
         replay.applyChange(change.key().sequence(), change.decodeChange());
       }
       // The index also has the siblings' logs, and may have removed those of a dropped sibling.
-      logCount += index.getSequence(index.findSlot(fingerprints.apply(replay.name))) > 0 ? 1 : 0;
+      IndexedLog indexed = findLog(index, replay.name);
+      logCount += indexed.sequence() > 0 ? 1 : 0;
       if (view.range().containsName(replay.name)
           && mayBeDamaged(replay.name)
-          && !(matchesIndex(replay, index, view) && replay.includesResets(resets))) {
+          && !(matchesIndex(replay, indexed, view) && replay.includesResets(resets))) {
         return false;
       }
     }
-    return logCount == index.getLogCount() && resets.getUnreadableRuns().isEmpty();
+    return logCount == countLogs(index) && resets.getUnreadableRuns().isEmpty();
   }
 
-  private boolean tryLoadIndex(LogIndex index) {
+  /** The evicted names stay on the disk, since they may not fit the heap. */
+  private IndexedLog findLog(LogIndex index, LogName name) throws IOException {
+    NameHasher.Fingerprint fingerprint = fingerprints.apply(name);
+    int slot = index.findSlot(fingerprint);
     DeletedNames deleted = encodedIndex.deletedNames();
-    index.reserveCapacity(
-        Math.toIntExact(encodedIndex.logCount() + (deleted == null ? 0 : deleted.nameCount())));
-    index.applyUpdates(new ByteReader(encodedIndex.updates()), /* onRemoval= */ _ -> {});
-    try {
-      if (deleted != null) {
-        deleted.forEachRow(
-            row -> {
-              if (!index.containsLog(row.fingerprint())) {
-                index.applyUpdate(row);
-              }
-            });
-      }
-      return true;
-    } catch (IOException _) {
-      return false;
+    IndexUpdate evicted =
+        deleted == null || index.getSequence(slot) > 0 ? null : deleted.findRow(fingerprint);
+    return evicted == null
+        ? new IndexedLog(index.getSequence(slot), index.getState(slot))
+        : new IndexedLog(evicted.sequence(), evicted.toState(LogProperties.EMPTY));
+  }
+
+  private long countLogs(LogIndex index) throws IOException {
+    MutableLong count = new MutableLong(index.getLogCount());
+    DeletedNames deleted = encodedIndex.deletedNames();
+    if (deleted != null) {
+      deleted.forEachRow(row -> count.addAndGet(index.containsLog(row.fingerprint()) ? 0 : 1));
     }
+    return count.get();
   }
 
   private boolean mayBeDamaged(LogName name) {
@@ -139,10 +152,9 @@ public record RedundancyCheck(
   }
 
   /** A gap in the entries raises the replayed first entry number. */
-  private boolean matchesIndex(Replay replay, LogIndex index, ShardView view) {
-    int slot = index.findSlot(fingerprints.apply(replay.name));
-    LogState expected = index.getState(slot);
-    return replay.lastSequence == index.getSequence(slot)
+  private boolean matchesIndex(Replay replay, IndexedLog indexed, ShardView view) {
+    LogState expected = indexed.state();
+    return replay.lastSequence == indexed.sequence()
         && replay.state.withoutProperties().equals(expected.withoutProperties())
         && replay.state.properties().equals(findProperties(replay.name, expected, view));
   }

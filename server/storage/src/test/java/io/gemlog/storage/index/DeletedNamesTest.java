@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriterFence;
+import io.gemlog.protocol.shard.ChangePage;
+import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.StoredChange;
 import io.gemlog.runtime.NodeFailureException;
@@ -18,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DeletedNamesTest {
@@ -137,6 +141,24 @@ final class DeletedNamesTest {
     fixture.waitUntil(() -> getIndexBytes() == 0);
     assertThat(fixture.restartAfterPowerLoss().damaged()).isFalse();
     assertDeleted(0, NAME_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void proofOfARepairCountsTheEvictedNames(int missingCount) {
+    deleteLogs(0, NAME_COUNT);
+    ShardStorage shard = fixture.storage.openShard(0);
+    var range = new ChangeRange(0, NAME_COUNT, null, null);
+    ChangePage page = fixture.runQuery(query -> shard.readChanges(range, 1 << 20, query));
+    List<StoredChange> changes = page.changes();
+    fixture.listFiles(DataDirectory.RUN_PREFIX).forEach(run -> fixture.disk.flipBit(run, 0));
+    fixture.waitUntil(() -> !shard.getDamagedRanges().isEmpty());
+
+    shard.restoreChanges(changes.subList(missingCount, changes.size()));
+    boolean redundant =
+        fixture.<Boolean>runQuery(query -> shard.checkRedundancy(shard.getDamagedRanges(), query));
+
+    assertThat(redundant).isEqualTo(missingCount == 0);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.simulation.Delay;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.Map;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A TTL continues across changes of the primary. Reading a log's state does not restart it. */
 final class TtlFailoverScenarioTest extends ShardScenario {
@@ -59,6 +61,28 @@ final class TtlFailoverScenarioTest extends ShardScenario {
         .extracting(message -> ((Change.TtlTime) message.record().change()).elapsedMillis())
         .last(InstanceOfAssertFactories.LONG)
         .isGreaterThan(9_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each commit that takes over 400 ms counts as an outage",
+      withExceptions = LateExpiryError.class)
+  void ttlRunsWhileSlowCommitsSucceed() {
+    updateProperty(TTL_SECONDS, "10");
+    cluster.getServers().forEach(server -> server.getDisk().setLatency(Delay.ofMillis(800, 900)));
+
+    long endNanos = simulation.getNowNanos() + ofSeconds(30).toNanos();
+    while (simulation.getNowNanos() < endNanos) {
+      awaitResult(client.append("other", encode("a")));
+    }
+
+    if (awaitResult(client.getState(LOG)).exists()) {
+      throw new LateExpiryError();
+    }
+  }
+
+  private static final class LateExpiryError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   @Test
