@@ -2,7 +2,7 @@ import type { GemlogClient } from "@gemlog/client";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import * as Y from "yjs";
 import { encodeState } from "../../client/browser/src/yjs/snapshot-format.js";
-import { openClient, pollValue } from "./client-fixtures.js";
+import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 import { encodeSnapshotEntry, loadEditor, openEditor } from "./yjs-fixtures.js";
 
@@ -95,6 +95,26 @@ test("an editor that leaves after one edit stores the snapshot that is due", asy
 
   await pollValue(() => listEntryNumbers("brief")).toEqual([1]);
   expect(viewer.errors).toEqual([]);
+});
+
+test("an upload that never ends does not block the edits behind it", async () => {
+  await saveTexts("blocked", LONG_TEXT);
+  const token = await cluster.createToken("ada", "read,append", "--prefix=");
+  const { client, proxy } = await openProxiedClient(url, {
+    getToken: () => token,
+  });
+  for (let count = 0; count < 100; count++) {
+    proxy.injectFault("drop-request", (head) =>
+      /^PUT .v1.snapshot/.test(`${head[":method"]} ${head[":path"]}`),
+    );
+  }
+  const { saveText, errors } = await loadEditor(client, "blocked");
+  await pollValue(() => proxy.injectedCount).toBeGreaterThan(0);
+
+  await saveText("!");
+
+  expect((await loadViewer("blocked")).getText()).toBe(`${LONG_TEXT}!`);
+  expect(errors).toEqual([]);
 });
 
 test("an editor does not repeat the snapshot of another", async () => {

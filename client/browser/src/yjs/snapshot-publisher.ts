@@ -15,6 +15,33 @@ const UPDATE_COST_BYTES = 400;
 const IDLE_MILLIS = 1000;
 const MAX_DELAY_FACTOR = 1.5;
 
+/** An edit waits for an upload for one or two such intervals. */
+const UPLOAD_CHECK_MILLIS = 2500;
+/** After an aborted upload, the next is due that much later. */
+const ABORT_BACKOFF_FACTOR = 4;
+
+/**
+ * Runs `upload` with a signal that aborts once it has delayed an edit. The log's later writes wait for it,
+ * and on a slow link that reconnects it would never end. See journal/yjs-snapshot-blocks-saves.md.
+ */
+export async function runOptionalUpload(
+  { progress, signal }: Context,
+  upload: (signal: AbortSignal) => Promise<void>,
+): Promise<void> {
+  const controller = new AbortController();
+  let previousVersion = 0;
+  let wasStopped = false;
+  const timer = setInterval(() => {
+    // The edits of a later provider may wait too.
+    if (wasStopped || progress.getSavedVersion() < previousVersion) {
+      controller.abort();
+    }
+    previousVersion = progress.version;
+    wasStopped = signal.aborted;
+  }, UPLOAD_CHECK_MILLIS);
+  await upload(controller.signal).finally(() => clearInterval(timer));
+}
+
 /**
  * Stores a snapshot when the entries after the latest one have become slow to load: directly after
  * loading them, or after an own edit. See journal/yjs-snapshots.md.
@@ -22,7 +49,7 @@ const MAX_DELAY_FACTOR = 1.5;
 export class SnapshotPublisher {
   private readonly stored: StoredDocument;
   /** Keeps the editors of a document from publishing together. */
-  private readonly thresholdFactor = 1 + Math.random() / 4;
+  private thresholdFactor = 1 + Math.random() / 4;
   /** That of the latest known snapshot or attempt. */
   private entryNumber: number;
   private stateBytes: number;
@@ -122,7 +149,7 @@ export class SnapshotPublisher {
     }
   }
 
-  /** The upload outlasts the provider, until its client closes. */
+  /** The upload briefly outlasts the provider. */
   private async publishSnapshot(): Promise<void> {
     const { client, log, binding } = this.context;
     const { cursor, nextEntryNumber } = this.stored;
@@ -130,12 +157,13 @@ export class SnapshotPublisher {
     this.entryNumber = nextEntryNumber - 1;
     this.stateBytes = state.update.length;
     this.tailCostBytes = 0;
-    await client.putSnapshot(
-      log,
-      { cursor },
-      await encodeState(state),
-      binding,
-    );
+    const data = await encodeState(state);
+    await runOptionalUpload(this.context, (signal) => {
+      addAbortListener(signal, () => {
+        this.thresholdFactor *= ABORT_BACKOFF_FACTOR;
+      });
+      return client.putSnapshot(log, { cursor }, data, { ...binding, signal });
+    });
   }
 }
 
@@ -144,6 +172,7 @@ function isExpected(error: unknown): boolean {
     error instanceof OutcomeUnknownError ||
     hasCode(
       error,
+      "aborted",
       "forbidden",
       "snapshot-superseded",
       "deleted",

@@ -16,6 +16,7 @@ import {
 import { EMPTY_ENTRY } from "./entry-format.js";
 import { RestartError, type ReadStart } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
+import { runOptionalUpload } from "./snapshot-publisher.js";
 import { StoredDocument } from "./stored-document.js";
 import {
   getUnverifiedContent,
@@ -209,7 +210,10 @@ export class StartCheck {
       if (at === entryNumber) {
         await client.appendIf(log, at++, EMPTY_ENTRY, options);
       }
-      await client.putSnapshot(log, at, await encodeState(state), options);
+      const data = await encodeState(state);
+      await runOptionalUpload(this.context, (signal) =>
+        client.putSnapshot(log, at, data, { ...binding, signal }),
+      );
     } catch {
       // A viewer cannot replace it.
     }
