@@ -11,9 +11,13 @@ import {
   MessageKind,
 } from "../../client/browser/src/messages.js";
 import {
+  decodeFrame,
   encodeAcknowledgment,
   encodeValue,
+  ServerChunk,
+  type PresenceFrame,
 } from "../../client/browser/src/presence-chunks.js";
+import { PresencePeers } from "../../client/browser/src/presence-peers.js";
 import { sleep } from "../../client/browser/src/timing.js";
 import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
@@ -175,6 +179,35 @@ test("a second socket replaces the first, and a lost socket leaves no state", as
     "ada=epoch 2",
     "-ada",
   ]);
+});
+
+test("a listing from a lagging server does not bring back an earlier value", async () => {
+  const { presence } = joinPresence(connectAs("bob"), "notes/lag", "earlier");
+  const { socket } = await joinOnRawSocket(urls[0], "notes/lag");
+  const frames = new Map<string, PresenceFrame>();
+  socket.on("message", (data: ArrayBuffer) => {
+    const { body } = decodeMessage(data);
+    if (body[0] === ServerChunk.Frame) {
+      for (const change of decodeFrame(body.subarray(1)).changes) {
+        const flags = { startsListing: true, endsListing: true };
+        frames.set(decodeText(change.value!), { ...flags, changes: [change] });
+      }
+    }
+  });
+  await pollValue(() => frames.has("earlier")).toBe(true);
+  presence.setValue("later");
+  await pollValue(() => frames.has("later")).toBe(true);
+  const texts: string[] = [];
+  const peers = new PresencePeers((changes) =>
+    texts.push(...changes.map(({ value }) => decodeText(value!))),
+  );
+
+  peers.applyFrame(frames.get("later")!, undefined);
+  peers.applyFrame(frames.get("earlier")!, undefined);
+
+  expect(texts).toEqual(["later"]);
+  // Without a newer value, the server's counts after the grace period.
+  await pollValue(() => texts).toEqual(["later", "earlier"]);
 });
 
 test("a tab that acknowledges nothing gets one window, and later only the latest value", async () => {

@@ -15,11 +15,17 @@ export enum ServerChunk {
   Refusal,
 }
 
+/** The epoch and then the sequence order the changes of one connection. */
+export interface OrderedChange extends PresenceChange {
+  epoch: number;
+  sequence: number;
+}
+
 export interface PresenceFrame {
   /** Whether this and the next frames list every state. */
   startsListing: boolean;
   endsListing: boolean;
-  changes: PresenceChange[];
+  changes: OrderedChange[];
 }
 
 const CONNECTION_ID_BYTES = 8;
@@ -62,17 +68,22 @@ export function decodeFrame(body: Uint8Array): PresenceFrame {
       }
     }
   };
-  return {
+  const frame = {
     startsListing: readNumber() === 1,
     endsListing: readNumber() === 1,
     changes: Array.from({ length: readNumber() }, () => {
       const connectionId = formatHex(readBytes(CONNECTION_ID_BYTES));
-      readNumber(); // The epoch concerns only servers.
+      const epoch = readNumber();
       const subject = decodeText(readBytes(readNumber()));
       // A copy, so that one value does not retain its whole frame.
       const value =
         readNumber() === 1 ? readBytes(readNumber()).slice() : undefined;
-      return { connectionId, subject, value };
+      return { connectionId, subject, value, epoch, sequence: 0 };
     }),
   };
+  // A server of release 0.3.0 sends no sequences.
+  if (offset < body.length) {
+    frame.changes.forEach((change) => (change.sequence = readNumber()));
+  }
+  return frame;
 }

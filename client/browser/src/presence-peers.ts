@@ -1,4 +1,4 @@
-import type { PresenceFrame } from "./presence-chunks.js";
+import type { OrderedChange, PresenceFrame } from "./presence-chunks.js";
 import type { PresenceChange, PresenceState } from "./types.js";
 
 /** After a failover, a listing lacks the states that their owners are about to resend. */
@@ -13,6 +13,10 @@ export class PresencePeers {
   listed = false;
   private lost = false;
   private unconfirmedIds = new Set<string>();
+  /** The change that has set each state. */
+  private readonly appliedChanges = new Map<string, OrderedChange>();
+  /** What a lagging server has sent for unconfirmed states. It applies if nothing newer follows in time. */
+  private readonly outdatedChanges = new Map<string, OrderedChange>();
   private timer?: ReturnType<typeof setTimeout>;
 
   constructor(private readonly onChange: (changes: PresenceChange[]) => void) {}
@@ -21,11 +25,16 @@ export class PresencePeers {
     if (frame.startsListing) {
       this.lost = false;
       this.cancelRemoval();
-      this.unconfirmedIds = new Set(this.states.keys());
+      this.resetConfirmations();
     }
-    const changes = frame.changes.filter(
-      (change) => change.connectionId !== ownId && this.applyChange(change),
-    );
+    const changes: PresenceChange[] = [];
+    for (const change of frame.changes) {
+      if (this.isOutdated(change)) {
+        this.outdatedChanges.set(change.connectionId, change);
+      } else if (change.connectionId !== ownId) {
+        changes.push(...this.applyChange(change));
+      }
+    }
     if (frame.endsListing) {
       this.scheduleRemoval(GRACE_MILLIS);
     }
@@ -41,7 +50,7 @@ export class PresencePeers {
   recordLoss(): void {
     if (!this.lost) {
       this.lost = true;
-      this.unconfirmedIds = new Set(this.states.keys());
+      this.resetConfirmations();
       this.scheduleRemoval(OFFLINE_MILLIS);
     }
   }
@@ -51,21 +60,39 @@ export class PresencePeers {
     this.timer = undefined;
   }
 
-  /** Returns whether the state differs from the previous one. */
-  private applyChange(change: PresenceChange): boolean {
-    const { connectionId, subject, value } = change;
-    this.unconfirmedIds.delete(connectionId);
-    if (!value) {
-      change.subject = this.states.get(connectionId)?.subject ?? "";
-      return this.states.delete(connectionId);
-    }
-    const previous = this.states.get(connectionId);
-    this.states.set(connectionId, { connectionId, subject, value });
+  private resetConfirmations(): void {
+    this.unconfirmedIds = new Set(this.states.keys());
+    this.outdatedChanges.clear();
+  }
+
+  /** Each server's changes are in order, but a new one may lag behind the previous one. */
+  private isOutdated({ connectionId, epoch, sequence }: OrderedChange) {
+    const applied = this.appliedChanges.get(connectionId);
     return (
-      previous?.subject !== subject ||
+      applied !== undefined &&
+      this.unconfirmedIds.has(connectionId) &&
+      (epoch - applied.epoch || sequence - applied.sequence) < 0
+    );
+  }
+
+  /** Returns what a listener must learn, which is nothing if the state is the same. */
+  private applyChange(change: OrderedChange): PresenceChange[] {
+    const { connectionId, subject, value } = change;
+    const previous = this.states.get(connectionId);
+    this.unconfirmedIds.delete(connectionId);
+    this.outdatedChanges.delete(connectionId);
+    if (!value) {
+      this.states.delete(connectionId);
+      this.appliedChanges.delete(connectionId);
+      return previous ? [{ connectionId, subject: previous.subject }] : [];
+    }
+    this.states.set(connectionId, { connectionId, subject, value });
+    this.appliedChanges.set(connectionId, change);
+    return previous?.subject !== subject ||
       previous.value.length !== value.length ||
       previous.value.some((byte, index) => byte !== value[index])
-    );
+      ? [{ connectionId, subject, value }]
+      : [];
   }
 
   private scheduleRemoval(delayMillis: number): void {
@@ -74,9 +101,16 @@ export class PresencePeers {
       this.timer = setTimeout(() => {
         this.timer = undefined;
         this.reportChanges(
-          [...this.unconfirmedIds]
-            .map((connectionId) => ({ connectionId, subject: "" }))
-            .filter((removal) => this.applyChange(removal)),
+          [...this.unconfirmedIds].flatMap((connectionId) =>
+            this.applyChange(
+              this.outdatedChanges.get(connectionId) ?? {
+                connectionId,
+                subject: "",
+                epoch: 0,
+                sequence: 0,
+              },
+            ),
+          ),
         );
       }, delayMillis);
     }

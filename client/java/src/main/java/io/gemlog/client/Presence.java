@@ -19,7 +19,10 @@ public interface Presence extends AutoCloseable {
      */
     void onChanges(List<PresenceState> changes);
 
-    /** Says which limit of the server the latest value has exceeded. The previous one stays. */
+    /**
+     * Says which limit of the server the latest value has exceeded. The previous one stays, until a
+     * repetition succeeds.
+     */
     default void onRefusal(String message) {}
 
     /** Ends the presence with a {@link RejectedException}, or with what a listener has thrown. */

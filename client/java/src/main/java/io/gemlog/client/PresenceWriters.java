@@ -9,8 +9,10 @@ import io.gemlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,9 @@ final class PresenceWriters {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A primary's limits depend on the other states, so a refused value is sent again. */
+  private static final long REFUSAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** One connection's state. Any thread may call the methods of its interface. */
   final class Writer implements Presence.Delegate {
     private final long connectionId;
@@ -35,6 +40,12 @@ final class PresenceWriters {
 
     /** Whether a task is about to read {@link #value}. Guarded by this. */
     private boolean updateQueued;
+
+    /** Guarded by this. */
+    private long sequence;
+
+    /** Whether the listener knows that {@link #value} was refused. Owned by the loop. */
+    private boolean refusalReported;
 
     Writer(PresenceChange initial, DelegateListener listener) {
       this.connectionId = PresenceChange.deriveConnectionId(initial.secret());
@@ -58,7 +69,11 @@ final class PresenceWriters {
         }
         updateQueued = true;
       }
-      loop.execute(() -> queueChange(this, takeChange(/* detaches= */ false)));
+      loop.execute(
+          () -> {
+            refusalReported = false;
+            queueChange(this, takeChange(/* detaches= */ false));
+          });
     }
 
     @Override
@@ -78,7 +93,8 @@ final class PresenceWriters {
           identity.epoch(),
           identity.subject(),
           detaches ? null : value,
-          detaches && value != null);
+          detaches && value != null,
+          ++sequence);
     }
   }
 
@@ -86,6 +102,8 @@ final class PresenceWriters {
   private final Request watch;
   private final DeferredTask sendTask;
   private final Alarm retryAlarm;
+  private final Alarm refusalAlarm;
+  private final Set<Writer> refusedWriters = new LinkedHashSet<>(0);
   private final Map<Long, Writer> writersById = new LinkedHashMap<>(2);
 
   /** It is empty while the watch has no attempt. */
@@ -96,6 +114,7 @@ final class PresenceWriters {
     this.watch = watch;
     this.sendTask = new DeferredTask(loop, this::sendChanges);
     this.retryAlarm = new Alarm(loop, this::sendChanges);
+    this.refusalAlarm = new Alarm(loop, this::resendRefusedStates);
   }
 
   void addWriter(Writer writer) {
@@ -161,14 +180,24 @@ final class PresenceWriters {
   void reportRefusal(long connectionId, String message) {
     Writer writer = writersById.get(connectionId);
     if (writer != null) {
-      writer.listener.onRefusal(message);
+      refusedWriters.add(writer);
+      refusalAlarm.setNoLaterThan(loop.getNanoTime() + REFUSAL_DELAY_NANOS);
+      if (!writer.refusalReported) {
+        writer.refusalReported = true;
+        writer.listener.onRefusal(message);
+      }
     }
+  }
+
+  private void resendRefusedStates() {
+    refusedWriters.forEach(writer -> queueChange(writer, writer.takeChange(/* detaches= */ false)));
+    refusedWriters.clear();
   }
 
   /** Removes the state of {@code writer} before the watch ends. The others linger. */
   void close(@Nullable Writer writer) {
     if (writer != null) {
-      queueChange(writer, writer.identity);
+      queueChange(writer, writer.takeChange(/* detaches= */ false).withoutValue());
     }
     sendChanges();
     writersById.clear();

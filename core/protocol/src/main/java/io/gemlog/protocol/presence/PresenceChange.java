@@ -15,11 +15,22 @@ import org.jspecify.annotations.Nullable;
  * @param subject only a node may choose it. For any other client, it is that of the token
  * @param value null to remove the state
  * @param lingers whether a removal waits briefly, because the owner may return on another socket
+ * @param sequence as in {@link PresenceState}
  */
 public record PresenceChange(
-    long secret, long epoch, String subject, byte @Nullable [] value, boolean lingers) {
+    long secret,
+    long epoch,
+    String subject,
+    byte @Nullable [] value,
+    boolean lingers,
+    long sequence) {
   /** No token is longer. */
   private static final int MAX_SUBJECT_CHARACTERS = 8 << 10;
+
+  public PresenceChange(
+      long secret, long epoch, String subject, byte @Nullable [] value, boolean lingers) {
+    this(secret, epoch, subject, value, lingers, /* sequence= */ 0);
+  }
 
   /** Everybody sees the result, and nobody can find {@code secret} from it. */
   public static long deriveConnectionId(long secret) {
@@ -44,20 +55,23 @@ public record PresenceChange(
   }
 
   public PresenceChange withSubject(String newSubject) {
-    return new PresenceChange(secret, epoch, newSubject, value, lingers);
+    return new PresenceChange(secret, epoch, newSubject, value, lingers, sequence);
   }
 
   public PresenceChange withoutValue() {
-    return new PresenceChange(secret, epoch, subject, null, /* lingers= */ false);
+    return new PresenceChange(secret, epoch, subject, null, /* lingers= */ false, sequence);
   }
 
   public PresenceState toState() {
-    return new PresenceState(deriveConnectionId(secret), epoch, subject, value);
+    return new PresenceState(deriveConnectionId(secret), epoch, subject, value, sequence);
   }
 
   public void writeTo(ByteWriter writer) {
     writer.writeLong(secret).writeVarLong(epoch).writeString(subject);
     writer.writeNullable(value, (bytes, output) -> output.writeBytes(bytes)).writeBoolean(lingers);
+    if (writer.getVersion() >= 4) {
+      writer.writeVarLong(sequence);
+    }
   }
 
   public static PresenceChange readFrom(ByteReader reader) {
@@ -66,7 +80,8 @@ public record PresenceChange(
         reader.readVarLong(),
         reader.readString(),
         reader.readNullable(ByteReader::readBytes),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.getVersion() >= 4 ? reader.readVarLong() : 0);
   }
 
   /** Omits the secret. */

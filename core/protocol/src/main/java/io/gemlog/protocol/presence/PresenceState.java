@@ -11,19 +11,24 @@ import org.jspecify.annotations.Nullable;
  * @param epoch rises each time the owner moves to another gateway or socket
  * @param subject of the owner's token, or empty on a cluster without credentials
  * @param value null if the connection has left. Nobody may modify it
+ * @param sequence orders the values of one epoch. It needs version 4, and is 0 without
  */
 public record PresenceState(
-    long connectionId, long epoch, String subject, byte @Nullable [] value) {
+    long connectionId, long epoch, String subject, byte @Nullable [] value, long sequence) {
   public static final int MAX_VALUE_BYTES = 4 << 10;
 
-  /** Covers the id, the epoch and the lengths. */
+  /** Covers the id, the epoch, the sequence and the lengths. */
   private static final int FIELD_BYTES = 16;
 
   /** The state's objects and table entries, and those of one removal that is retained with it. */
   private static final int HEAP_OVERHEAD_BYTES = 512;
 
+  public PresenceState(long connectionId, long epoch, String subject, byte @Nullable [] value) {
+    this(connectionId, epoch, subject, value, /* sequence= */ 0);
+  }
+
   public PresenceState toRemoval() {
-    return new PresenceState(connectionId, epoch, "", null);
+    return new PresenceState(connectionId, epoch, "", null, sequence);
   }
 
   /** Returns about the size of the encoding. */
@@ -39,6 +44,9 @@ public record PresenceState(
   void writeTo(ByteWriter writer) {
     writer.writeLong(connectionId).writeVarLong(epoch).writeString(subject);
     writer.writeNullable(value, (bytes, output) -> output.writeBytes(bytes));
+    if (writer.getVersion() >= 4) {
+      writer.writeVarLong(sequence);
+    }
   }
 
   static PresenceState readFrom(ByteReader reader) {
@@ -46,6 +54,7 @@ public record PresenceState(
         reader.readLong(),
         reader.readVarLong(),
         reader.readString(),
-        reader.readNullable(ByteReader::readBytes));
+        reader.readNullable(ByteReader::readBytes),
+        reader.getVersion() >= 4 ? reader.readVarLong() : 0);
   }
 }

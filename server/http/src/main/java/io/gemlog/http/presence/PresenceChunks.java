@@ -39,8 +39,14 @@ final class PresenceChunks {
         ByteWriter.encode(writer -> writer.writeByte(JOINED).writeLong(connectionId)));
   }
 
+  /** The sequences are last, where a client of release 0.3.0 ignores them. */
   static EncodedFrame encodeFrame(PresenceFrame frame) {
-    byte[] bytes = ByteWriter.encode(writer -> frame.writeTo(writer.writeByte(FRAME)));
+    byte[] bytes =
+        ByteWriter.encode(
+            writer -> {
+              frame.writeTo(writer.writeByte(FRAME));
+              frame.states().forEach(state -> writer.writeVarLong(state.sequence()));
+            });
     return new EncodedFrame(frame, Content.ofBytes(bytes), bytes.length);
   }
 

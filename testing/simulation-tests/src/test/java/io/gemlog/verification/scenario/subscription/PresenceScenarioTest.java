@@ -230,6 +230,23 @@ final class PresenceScenarioTest extends ClusterScenario {
   }
 
   @Test
+  void refusedValueArrivesOnceTheLogHasCapacity() {
+    RecordingPresence gateway = join(first);
+    List<Presence.Delegate> tabs =
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> gateway.addDelegate("", index, 1, ""))
+            .toList();
+    runFor(ofSeconds(2));
+    RecordingPresence ada = join(second).setValue("ada");
+    runFor(ofSeconds(10));
+    tabs.getFirst().setValue(null);
+    runFor(ofSeconds(5));
+
+    assertThat(watcher.getValues()).contains("ada");
+    assertThat(ada.refusals).hasSize(1);
+  }
+
+  @Test
   void anotherSubjectCannotChangeAState() {
     join(first).addDelegate("ada", SECRET, 1, "ada");
     runFor(ofSeconds(1));
