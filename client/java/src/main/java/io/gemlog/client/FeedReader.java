@@ -60,6 +60,9 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
   private int runningProbeCount;
   private int runningScanCount;
 
+  /** Part of the running probes, whose others may be waiting for unavailable shards. */
+  private int runningLargeProbeCount;
+
   /** The part of the page that the running scans may fill. */
   private int reservedCount;
 
@@ -173,7 +176,7 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
       startQuery(waitingScans.removeFirst(), Mode.SCAN, maxChanges, computeQueryDeadline());
     }
     while (!released
-        && runningProbeCount < MAX_RUNNING_LARGE_PROBES
+        && runningLargeProbeCount < MAX_RUNNING_LARGE_PROBES
         && mayStart(waitingLargeProbes)
         && getFreeCount() >= LARGE_PROBE_CHANGES) {
       runningProbeCount++;
@@ -213,12 +216,18 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
 
   private void startQuery(FeedRange range, Mode mode, int maxChanges, long queryDeadlineNanos) {
     range.query = new FeedQuery(this, range, mode, maxChanges, queryDeadlineNanos);
+    runningLargeProbeCount += isLargeProbe(range.query) ? 1 : 0;
     engine.timer.watchDeadline(queryDeadlineNanos);
     engine.router.routeRequest(range.query);
   }
 
+  private static boolean isLargeProbe(FeedQuery query) {
+    return query.mode == Mode.PROBE && query.maxChanges >= LARGE_PROBE_CHANGES;
+  }
+
   private void endQuery(FeedQuery query) {
     query.range.query = null;
+    runningLargeProbeCount -= isLargeProbe(query) ? 1 : 0;
     if (query.mode == Mode.PROBE) {
       runningProbeCount--;
     } else if (query.mode == Mode.SCAN) {
@@ -256,7 +265,7 @@ abstract sealed class FeedReader extends Request permits FeedPoll, FeedSubscript
   private boolean needsLargeProbe(FeedQuery probe, FeedResult result) {
     return request.maxChanges() > MAX_RUNNING_SCANS * LARGE_PROBE_CHANGES
         && (result.needsScan()
-            ? probe.maxChanges < LARGE_PROBE_CHANGES
+            ? !isLargeProbe(probe)
             : result.changes().size() <= LARGE_PROBE_CHANGES);
   }
 

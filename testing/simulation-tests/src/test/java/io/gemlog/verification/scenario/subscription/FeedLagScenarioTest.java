@@ -6,13 +6,17 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.protocol.HashRange;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.feed.FeedPage;
 import io.gemlog.protocol.feed.FeedRequest;
+import io.gemlog.protocol.message.ClientMessage.ReadFeed;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ClusterScenario;
 import io.gemlog.verification.scenario.RecordingFeedSubscriber;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,24 @@ final class FeedLagScenarioTest extends ClusterScenario {
   @Test
   void manyChangesPerShardArriveWithinTenRoundTrips() {
     assertThat(measureLag(/* logCount= */ 64 * SHARD_COUNT)).isLessThan(MAX_LAG);
+  }
+
+  @Test
+  void unansweredProbesDoNotHoldUpALargeOne() {
+    long endHash = HashRange.ALL.end() / 4;
+    messages
+        .select(ReadFeed.class)
+        .where(read -> read.mode() != ReadFeed.Mode.WATCH && read.position().startHash() >= endHash)
+        .drop();
+    List<String> logs =
+        IntStream.range(0, 64 * SHARD_COUNT).mapToObj(index -> "doc/" + index).toList();
+    long expectedCount =
+        logs.stream().filter(log -> LogName.of(log).getRoutingHash() < endHash).count();
+
+    logs.stream().map(log -> writer.append(log, encode("a"))).toList().forEach(this::awaitResult);
+    runFor(MAX_LAG);
+
+    assertThat((long) countChanges()).isEqualTo(expectedCount);
   }
 
   /** Returns the time from the last acknowledgment to the delivery of the last change. */
