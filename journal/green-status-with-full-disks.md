@@ -4,5 +4,4 @@
 - **Symptom:** With full disks, the dashboard and `admin status` showed a healthy cluster.
 - **Cause:** Both showed only what the controllers know, and a full server stays a member.
 - **Fix:** A server's state has `disk-full` or `index-full` if any of its partitions reports that, from metrics that the report already fetched. The dashboard is then red, and the command prints a line.
-- **What remains:** The dashboard can blame a healthy server for 1 to 3 s when the leader pauses.
 - **Tests:** `FullDiskReportScenarioTest`, `dashboard-capacity.test.ts`.

@@ -140,6 +140,14 @@ test("a shard with a running member is not called unavailable", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("a server is not blamed while its report waits for an election", async () => {
+  const page = await openDashboard();
+  await page.route("**/status", () => {});
+  await page
+    .getByText("No current status: the controllers or other servers")
+    .waitFor({ timeout: POLL.timeout });
+});
+
 test("the servers' own report is shown while the controllers have no leader", async () => {
   const controllers = await cluster.getControllers();
   const page = await browser.newPage();

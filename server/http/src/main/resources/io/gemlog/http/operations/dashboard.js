@@ -10,6 +10,7 @@ import { createLogSections, createReportSections } from "./dashboard-tables.js";
 const POLL_INTERVAL_MILLIS = 2000;
 const MAX_REPORT_AGE_MILLIS = 4000;
 const AGE_CHECK_INTERVAL_MILLIS = 250;
+const HEALTH_CHECK_INTERVAL_MILLIS = 500;
 
 /** Exceeds the server's own timeout, whose error names the cause. */
 const REQUEST_TIMEOUT_MILLIS = 10_000;
@@ -22,6 +23,11 @@ let report;
 let reportTimeMillis = Date.now();
 let failureMessage = "";
 let selectedLog = "";
+
+/** When this server last answered a health check. */
+let healthTimeMillis = 0;
+/** @type {Promise<unknown> | undefined} */
+let healthCheck;
 
 /** Why the controllers give no status, while the report is that of the servers alone. */
 let controllerFailure = "";
@@ -109,7 +115,11 @@ function renderSummary() {
   const isStale = failureMessage !== "" || ageMillis > MAX_REPORT_AGE_MILLIS;
   getElement("report").classList.toggle("stale", isStale);
   if (isStale) {
-    const cause = failureMessage || `${location.host} does not respond`;
+    const cause =
+      failureMessage ||
+      (Date.now() - healthTimeMillis < POLL_INTERVAL_MILLIS
+        ? "the controllers or other servers are slow to respond"
+        : `${location.host} does not respond`);
     const age = report
       ? `\nThe data below is ${Math.round(ageMillis / 1000)} s old.`
       : "";
@@ -170,7 +180,18 @@ async function fetchReport() {
   return controllerFailure ? result : fetchJson("status");
 }
 
+/** A report also waits for an election, which is not the fault of this server. */
+function checkHealth() {
+  healthCheck ??= fetch("health", {
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+  })
+    .then(({ ok }) => ok && (healthTimeMillis = Date.now()))
+    .catch(() => {}) // The request for the report fails too.
+    .finally(() => (healthCheck = undefined));
+}
+
 async function refreshReport() {
+  const healthTimer = setInterval(checkHealth, HEALTH_CHECK_INTERVAL_MILLIS);
   try {
     report = await fetchReport();
     reportTimeMillis = Date.now();
@@ -182,6 +203,7 @@ async function refreshReport() {
   } catch (error) {
     failureMessage = /** @type {Error} */ (error).message;
   }
+  clearInterval(healthTimer);
   patchChildren(getElement("plots"), createPlots());
   renderSummary();
 }
