@@ -6,4 +6,4 @@
 - **Fix:** After a hold has timed out, the producer's higher sequences are refused at once: for 1 s, and twice as long each time, up to 16 s. A hold that succeeds resets that. The same script then had 71 conflicts, and no backlog after 5 s.
 - **Rejected:** Never holding over HTTP/1.1 would turn each small reordering into that state. Never holding again would keep a busy producer with enough connections at one batch for each round trip.
 - **Cost:** The backlog shrinks only while a round trip is shorter than the interval of the batches. At a load average of 93 on 32 cores, one run still had 139 batches after 20 s. No server can change that while the page has fewer free connections than the producer has requests.
-- **Test:** `ProducerScenarioTest.laterSequencesAreNotHeldSoonAfterATimeout`.
+- **Test:** `ProducerScenarioTest.laterSequencesAreNotHeldSoonAfterATimeout`. A test in `stock-clients.test.ts` is expected to fail on what remains.

@@ -55,3 +55,5 @@ Without the large room, the other rooms' p99 was 13 and 5.7 ms, the first while 
 ## Not built
 
 A cursor frame could leave with the tab's next edit, at no cost of its own. It needs a hook in the socket's flush, and would save about a third of that room's writes to sockets.
+
+A gateway could forward a primary's frames without holding the room's states, where only one of its tabs is in that room. Each tab would need its own watch, its acknowledgments would have to become the primary's credit, and up to a whole credit would wait at the gateway for each slow tab. The gateway could also no longer hide a lower epoch after a failover. The refusal at half of `http-buffer-size` therefore stays.

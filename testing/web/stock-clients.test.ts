@@ -353,6 +353,44 @@ describe("a late sequence 0 of a new epoch", () => {
   });
 });
 
+describe("a busy producer with one free connection, after one late request", () => {
+  const values = Array.from({ length: 40 }, (_, index) => index);
+  const statuses: number[] = [];
+
+  beforeAll(async () => {
+    const [{ httpUrl }] = await cluster.getServers();
+    const stream = await DurableStream.create({
+      url: `${httpUrl}/v1/stream/${randomUUID()}`,
+      contentType: "application/json",
+    });
+    let connection: Promise<unknown> = Promise.resolve();
+    let isLate = true;
+    const producer = new IdempotentProducer(stream, "writer", {
+      maxBatchBytes: 1,
+      fetch: async (url, options) => {
+        if (
+          isLate &&
+          new Headers(options?.headers).get("producer-seq") === "5"
+        ) {
+          isLate = false;
+          await vi.waitUntil(() => statuses.includes(409), LONG_TIMEOUT);
+        }
+        const response = connection.then(() => fetch(url, options));
+        connection = response.then(({ status }) => statuses.push(status));
+        return response;
+      },
+    });
+    values.forEach((value) => producer.append(String(value)));
+    await producer.flush();
+    expect(await (await stream.stream()).json()).toEqual(values);
+  });
+
+  // Each new batch overtakes the retries of the earlier ones, so it needs two round trips.
+  test.fails("stops getting conflicts", () => {
+    expect(statuses.slice(-20)).not.toContain(409);
+  });
+});
+
 describe("a read of 25,000 messages", () => {
   const values = Array.from({ length: 25_000 }, (_, index) => index);
   let stream: DurableStream;
