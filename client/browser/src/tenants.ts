@@ -1,5 +1,5 @@
 import type { ConditionalWrite } from "./conditional-write.js";
-import { checkInteger } from "./errors.js";
+import { checkInteger, OutcomeUnknownError, toError } from "./errors.js";
 import { encodeName, type HttpRequest, type HttpResponse } from "./http-api.js";
 import { decodeText } from "./messages.js";
 import { checkOptions } from "./options.js";
@@ -104,11 +104,12 @@ export class TenantAdmin {
       },
       options,
     );
-    while (response.status === 202 && (await getStatus()).running) {
-      await sleep(
-        POLL_INTERVAL_MILLIS,
-        options?.signal ?? new AbortController().signal,
-      );
+    try {
+      while (response.status === 202 && (await getStatus()).running) {
+        await sleep(POLL_INTERVAL_MILLIS, options?.signal);
+      }
+    } catch (error) {
+      throw new OutcomeUnknownError(toError(error)); // The deletion has started.
     }
   }
 

@@ -33,6 +33,7 @@ public final class TenantApi {
   private static final int MAX_PENDING_REQUESTS = 32;
 
   private static final Duration DELETION_WAIT = Duration.ofSeconds(10);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
 
   private record ChangeResponse(String message, List<String> unconfirmedServers) {}
 
@@ -201,9 +202,7 @@ public final class TenantApi {
                 .thenCompose(
                     reply ->
                         reply.applied()
-                            ? tenants
-                                .awaitDeletion(prefix, reply.viewIndex(), DELETION_WAIT)
-                                .handle((_, failure) -> failure == null ? NO_CONTENT : ACCEPTED)
+                            ? awaitDeletion(exchange, prefix, reply.viewIndex())
                             : CompletableFuture.completedFuture(PRECONDITION_FAILED)),
         status -> {
           if (status.equals(PRECONDITION_FAILED)) {
@@ -214,6 +213,29 @@ public final class TenantApi {
           }
           exchange.respond(status, exchange.createHeaders());
         });
+  }
+
+  private CompletableFuture<HttpResponseStatus> awaitDeletion(
+      Exchange exchange, String prefix, long viewIndex) {
+    CompletableFuture<HttpResponseStatus> status =
+        tenants
+            .awaitDeletion(prefix, viewIndex, DELETION_WAIT)
+            .handle((_, failure) -> failure == null ? NO_CONTENT : ACCEPTED);
+    scheduleProgressReport(exchange, status);
+    return status;
+  }
+
+  /** The client of a WebSocket would otherwise leave this server after 750 ms. */
+  private static void scheduleProgressReport(Exchange exchange, CompletableFuture<?> result) {
+    if (exchange.isOnWebSocket() && !result.isDone()) {
+      var _ =
+          exchange.schedule(
+              PROGRESS_INTERVAL.toNanos(),
+              () -> {
+                exchange.reportProgress();
+                scheduleProgressReport(exchange, result);
+              });
+    }
   }
 
   private static <T> void runOperation(
