@@ -79,7 +79,7 @@ The latencies are mostly noise. In the calmest seconds, the p99 rose from 13 to 
 
 [Performance](../docs/performance.md#browser-tabs) has the runs with real providers on an idle machine. Against `92e86470`, the servers' CPU time under 3,000 tabs fell from 3.5 to 2.9 cores, but the delivery p99 did not improve: 75 ms against 66 in the median, and 31 for Hocuspocus. The 12 to 25 ms of the calm seconds above, with the lighter generator, thus do not carry over to a whole minute with real tabs.
 
-**A pause under 1,000 tabs became slower in the median,** 224 ms against 119 for the longest save. The causes were not separated. The candidates, each of which needs a run by itself:
+**A pause under 1,000 tabs became slower in the median,** 224 ms against 119 for the longest save. These were the candidates, which [later runs](idle-viewers-in-a-failover.md) compared:
 
 1. Every tab of the paused server now moves, about 250 where 70 to 125 did. Serving their reads after the failover's saves would remove that from the saves.
 2. The default compile thresholds leave a failover in the interpreter. They gained no latency in their one run. On an overloaded machine, the longest save was 210, 313 and 340 ms with them, and 750 and 594 with the low ones, in runs that a wrong suspension disturbed just before the pause. A third ran out of time. That decides nothing, so they stay.

@@ -164,3 +164,15 @@ test("a request with reports of progress has no timeout, and hides no other", as
   await reportProgress(7);
   expect(connection.isOpen()).toBe(false);
 });
+
+test("a request with reports of progress needs two pings a second instead of ten", async () => {
+  const requestId = sendSave();
+  await withholdResponses(200);
+  const initialCount = socket.pingCount;
+  for (let count = 0; count < 20; count++) {
+    socket.emitMessage(MessageKind.Heartbeat, requestId);
+    await withholdResponses(500);
+  }
+  expect(connection.isOpen()).toBe(true);
+  expect(socket.pingCount - initialCount).toBeLessThan(25);
+});

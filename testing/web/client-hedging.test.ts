@@ -5,6 +5,8 @@ import { FakeServer } from "./fake-server.js";
 const URLS = ["http://first", "http://second"];
 /** The hedge's delay and a few round trips. The connection's monitor needs 300 ms. */
 const FAILOVER_MILLIS = 45;
+/** A viewer without a recent entry lets the saves of a failover pass. */
+const IDLE_VIEWER_MILLIS = 310;
 
 let own: FakeServer;
 let other: FakeServer;
@@ -171,10 +173,10 @@ async function deliverEntry(): Promise<void> {
   await vi.advanceTimersByTimeAsync(2100);
 }
 
-async function expectViewerToLeavePausedServer(): Promise<void> {
+async function expectViewerToLeavePausedServer(millis = 25): Promise<void> {
   own.delayMillis = 10_000;
   other.reportSuspicion(own.serverId);
-  await vi.advanceTimersByTimeAsync(25);
+  await vi.advanceTimersByTimeAsync(millis);
   expect(countLiveReads(other)).toBe(1);
 }
 
@@ -183,7 +185,7 @@ test("a viewer that has just opened an empty log leaves a paused server", () =>
 
 test("a viewer of a log that is idle for an hour leaves a paused server", async () => {
   await vi.advanceTimersByTimeAsync(3_600_000);
-  await expectViewerToLeavePausedServer();
+  await expectViewerToLeavePausedServer(IDLE_VIEWER_MILLIS);
   expect(other.sockets).toHaveLength(1);
 });
 
@@ -191,7 +193,84 @@ test("a viewer replaces a lost second socket without a further entry", async () 
   await vi.advanceTimersByTimeAsync(60_000);
   other.sockets[0].onclose?.({ code: 1006 });
   await vi.advanceTimersByTimeAsync(2100);
+  await expectViewerToLeavePausedServer(IDLE_VIEWER_MILLIS);
+});
+
+test("an idle viewer stays through a short pause, and leaves at once after an entry", async () => {
+  await vi.advanceTimersByTimeAsync(60_000);
+  own.delayMillis = 250;
+  other.reportSuspicion(own.serverId);
+  own.delayMillis = 1;
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(countLiveReads(other)).toBe(0);
+  await deliverEntry();
   await expectViewerToLeavePausedServer();
+});
+
+/** Delays what the servers get in the next `millis` until the end of that time. */
+async function stallServers(
+  servers: FakeServer[],
+  millis: number,
+): Promise<void> {
+  for (let remaining = millis; remaining > 0; remaining--) {
+    servers.forEach((server, index) => {
+      server.delayMillis = server.handshakeMillis = remaining + 10 * index;
+    });
+    await vi.advanceTimersByTimeAsync(1);
+  }
+  servers.forEach(
+    (server) => (server.delayMillis = server.handshakeMillis = 1),
+  );
+  await vi.advanceTimersByTimeAsync(100);
+}
+
+test.each([1100, 3000])(
+  "a viewer keeps both sockets while all servers stall for %i ms",
+  async (millis) => {
+    await deliverEntry();
+    await stallServers([other, own], millis);
+    await vi.advanceTimersByTimeAsync(5000);
+    expect(client.getStatus()).toEqual({ state: "connected", url: URLS[0] });
+    expect([own, other].map(countLiveReads)).toEqual([1, 0]);
+    expect([own, other].map((server) => server.countOpenSockets())).toEqual([
+      1, 1,
+    ]);
+  },
+);
+
+test("a viewer leaves for a third server if both of its own are paused", async () => {
+  client.close();
+  const urls = [...URLS, "http://third"];
+  const servers = FakeServer.install(urls);
+  await openClient(urls);
+  servers
+    .slice(0, 2)
+    .forEach(
+      (server) => (server.delayMillis = server.handshakeMillis = 60_000),
+    );
+  await vi.advanceTimersByTimeAsync(1300);
+  expect(servers.map(countLiveReads)).toEqual([1, 0, 1]);
+  expect(servers.map((server) => server.countOpenSockets())).toEqual([0, 0, 1]);
+});
+
+test("a client whose servers all stay silent reports that it is offline", async () => {
+  [own, other].forEach(
+    (server) => (server.delayMillis = server.handshakeMillis = 60_000),
+  );
+  await vi.advanceTimersByTimeAsync(1300);
+  expect(client.getStatus().state).toBe("connecting");
+  await vi.advanceTimersByTimeAsync(9000);
+  expect(client.getStatus().state).toBe("offline");
+});
+
+test("a second socket waits if the first handshake was slow", async () => {
+  client.close();
+  own.handshakeMillis = other.handshakeMillis = 1500;
+  await openClient(URLS);
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect(other.countOpenSockets()).toBe(0);
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect([...other.watches.keys()]).toContain(other.sockets.at(-1));
 });
 
 test("a viewer that has moved opens another second socket after the failover", async () => {

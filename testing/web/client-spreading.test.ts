@@ -141,3 +141,18 @@ test("clients return with their subscriptions once their server is ready, and st
   ).toHaveLength(initialUrls.filter((url) => url === URLS[0]).length);
   expect([...states]).toEqual(["connected"]);
 });
+
+// A gateway that is far beyond its capacity cannot even accept and close these attempts.
+test.fails(
+  "a client whose handshakes all time out makes at most one in 8 s",
+  async () => {
+    const countSockets = () => servers.flatMap(({ sockets }) => sockets).length;
+    clients.forEach((client) => client.close());
+    servers.forEach((server) => (server.handshakeMillis = 600_000));
+    clients = [new GemlogClient({ urls: URLS })];
+    await vi.advanceTimersByTimeAsync(20_000);
+    const initialCount = countSockets();
+    await vi.advanceTimersByTimeAsync(80_000);
+    expect(countSockets() - initialCount).toBeLessThanOrEqual(10);
+  },
+);

@@ -6,8 +6,9 @@ import {
   decodeMessage,
   encodeMessage,
   MessageKind,
+  type Message,
 } from "../../client/browser/src/messages.js";
-import { openClient } from "./client-fixtures.js";
+import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
 import { loadEditor } from "./yjs-fixtures.js";
 
@@ -40,9 +41,12 @@ async function openSocket(url: string) {
   const socket = new WebSocket(`${url}/v1/socket`);
   onTestFinished(() => socket.terminate());
   socket.binaryType = "arraybuffer";
-  const receiveMessage = async () =>
-    decodeMessage((await once(socket, "message"))[0]);
-  return { socket, receiveMessage, hello: (await receiveMessage()).head! };
+  const messages: Message[] = [];
+  socket.on("message", (data: ArrayBuffer) =>
+    messages.push(decodeMessage(data)),
+  );
+  await once(socket, "message");
+  return { socket, messages, hello: messages.shift()!.head! };
 }
 
 test("the greetings of servers on different hosts name different domains", async () => {
@@ -65,10 +69,54 @@ test("a watch reports a paused server while the view cannot change", async () =>
       standby.socket.send(
         encodeMessage(MessageKind.Watch, Number(hello.serverId)),
       );
-      expect(await standby.receiveMessage()).toMatchObject({
+      await pollValue(() => standby.messages[0]).toMatchObject({
         kind: MessageKind.Suspicion,
         requestId: Number(hello.serverId),
       });
     }),
   );
 });
+
+test("a server that reaches a watched peer reports a write that waits for its shard", async () => {
+  const [own, , member] = await cluster.getServers();
+  const [controller] = await cluster.getControllers();
+  await cluster.waitUntilHealthy();
+  const { socket, messages } = await openSocket(own.httpUrl);
+  socket.send(encodeMessage(MessageKind.Watch, 2));
+
+  await cluster.pauseServer(controller, () =>
+    cluster.pauseServer(member, async () => {
+      socket.send(
+        encodeMessage(MessageKind.End, 1, {
+          ":method": "PUT",
+          ":path": "/v1/stream/stalled",
+        }),
+      );
+      await pollValue(() => {
+        socket.send(encodeMessage(MessageKind.Ping, 0));
+        return messages.find(({ requestId }) => requestId === 1)?.kind;
+      }).toBe(MessageKind.Heartbeat);
+    }),
+  );
+}, 90_000);
+
+test("a server reports a prefix deletion that waits for other servers", async () => {
+  const [own, second, third] = await cluster.getServers();
+  await cluster.waitUntilHealthy();
+  const { socket, messages } = await openSocket(own.httpUrl);
+
+  await cluster.pauseServer(second, () =>
+    cluster.pauseServer(third, async () => {
+      socket.send(
+        encodeMessage(MessageKind.End, 1, {
+          ":method": "POST",
+          ":path": "/v1/deletion?prefix=acme/",
+        }),
+      );
+      await pollValue(() => messages[0]).toMatchObject({
+        kind: MessageKind.Heartbeat,
+        requestId: 1,
+      });
+    }),
+  );
+}, 90_000);

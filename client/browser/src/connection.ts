@@ -33,6 +33,7 @@ interface OpenRequest {
   startMillis: number;
   /** The position after its first message, which any response acknowledges. */
   position?: number;
+  hasProgressReport?: boolean;
   head?: Head;
   parts: Uint8Array[];
   onChunk?: ChunkHandler;
@@ -42,6 +43,10 @@ interface OpenRequest {
 const MAX_REQUEST_ID = 2 ** 32 - 1;
 /** In addition to two round trips. */
 const SUSPICION_TIMEOUT_MILLIS = 15;
+/** That timeout grows for a viewer whose last entry is older, by 1 ms in 50, up to the limit. */
+const MIN_IDLE_MILLIS = 3000;
+const IDLE_TIME_DIVISOR = 50;
+const MAX_IDLE_DELAY_MILLIS = 285;
 /** A slow link needs more than the delay of a hedge for more bytes. */
 const MAX_PUNCTUAL_BYTES = 4 << 10;
 
@@ -73,6 +78,9 @@ export class Connection implements MonitoredConnection {
   private inputCount = 0;
   /** Sends a read, which a server that answers pings but is cut off from its cluster leaves unanswered. */
   probeCluster?: () => void;
+  /** Without it, silence closes the connection. The signal aborts at its next input, or its end. */
+  onSilence?: (reason: string, signal: AbortSignal) => void;
+  private silence?: AbortController;
 
   constructor(
     readonly url: string,
@@ -225,7 +233,7 @@ export class Connection implements MonitoredConnection {
     }
     if (!main.isBusy()) {
       const isSilent = main.startSilenceTest();
-      await sleep(2 * main.getRoundTripMillis() + SUSPICION_TIMEOUT_MILLIS);
+      await sleep(main.getSuspicionTimeoutMillis());
       // A blocked page runs that timer before it receives the first pong, but not the second.
       this.sendPing(() => {
         if (isSilent()) {
@@ -238,6 +246,36 @@ export class Connection implements MonitoredConnection {
     if (!this.watched) {
       this.watchServer(main);
     }
+  }
+
+  /**
+   * Idle viewers would otherwise delay the saves of a failover, and move for each short pause. See
+   * journal/idle-viewers-in-a-failover.md.
+   */
+  private getSuspicionTimeoutMillis(): number {
+    const idleMillis =
+      this.unansweredIds.size > 0 ? 0 : this.monitor.getIdleMillis();
+    const delayMillis =
+      Math.max(0, idleMillis - MIN_IDLE_MILLIS) / IDLE_TIME_DIVISOR;
+    return (
+      2 * this.getRoundTripMillis() +
+      SUSPICION_TIMEOUT_MILLIS +
+      Math.min(delayMillis, MAX_IDLE_DELAY_MILLIS)
+    );
+  }
+
+  reportSilence(reason: string): void {
+    if (!this.onSilence || !this.isOpen()) {
+      this.close(reason);
+    } else if (!this.silence) {
+      this.silence = new AbortController();
+      this.onSilence(reason, this.silence.signal);
+    }
+  }
+
+  private endSilence(): void {
+    this.silence?.abort();
+    this.silence = undefined;
   }
 
   /** Sends a ping. The result tells whether the connection is open, and has had no input since. */
@@ -261,6 +299,10 @@ export class Connection implements MonitoredConnection {
     return requestId;
   }
 
+  hasProgressReport(requestId = 0): boolean {
+    return this.requests.get(requestId)?.hasProgressReport ?? false;
+  }
+
   /** Estimates the cluster's clock. A page's own may be wrong by hours. */
   getClockMillis(): number {
     return performance.now() + this.clockOffsetMillis;
@@ -282,6 +324,7 @@ export class Connection implements MonitoredConnection {
   private handleMessage(message: Message): void {
     this.inputCount++;
     this.monitor.recordInput();
+    this.endSilence();
     switch (message.kind) {
       case MessageKind.Hello:
         this.instanceId = message.head?.instanceId;
@@ -303,6 +346,7 @@ export class Connection implements MonitoredConnection {
           }
           this.unansweredIds.delete(message.requestId);
           this.unansweredIds.add(message.requestId);
+          this.requests.get(message.requestId)!.hasProgressReport = true;
         }
         return;
       case MessageKind.Suspicion:
@@ -370,6 +414,7 @@ export class Connection implements MonitoredConnection {
 
   private endLifetime(reason: string): void {
     this.lifetime.abort(new Error(`url=${this.url}: ${reason}`));
+    this.endSilence();
   }
 
   private closeSocket(): void {

@@ -30,6 +30,8 @@ const MIN_DIAL_INTERVAL_MILLIS = 25;
 /** The tabs of a crashed server would otherwise reconnect at once, and delay the others' saves. */
 const MAX_ACTIVE_DIAL_DELAY_MILLIS = 300;
 const MAX_IDLE_DIAL_DELAY_MILLIS = 1000;
+/** In addition to two round trips. */
+const STANDBY_PONG_TIMEOUT_MILLIS = 200;
 
 /** Keeps one connection open, to whichever server of the original cluster works, until `lifetime` aborts. */
 export class Connector {
@@ -39,6 +41,8 @@ export class Connector {
   private readonly home: HomeServer;
   readonly standby: Standby;
   private connection?: Connection;
+  /** Set just before `connection` is closed for its silence. */
+  private replacement?: Connection;
   private readonly waiters = new Set<(connection: Connection) => void>();
   /** Aborting it ends the random delay after a loss. */
   private dialDelay?: AbortController;
@@ -136,6 +140,8 @@ export class Connector {
     this.waiters.forEach((resolve) => resolve(connection));
     this.onStatus({ state: "connected", url: connection.url });
     connection.recordActivity();
+    connection.onSilence = (reason, signal) =>
+      void this.replaceSilentConnection(connection, reason, signal);
     this.standby.setMainConnection(connection);
     const homeConnection = await this.home.awaitReturn(connection);
     if (homeConnection) {
@@ -145,14 +151,60 @@ export class Connector {
     const error = await connection.closed;
     this.lossTimesMillis.push(performance.now());
     const standby = this.standby.takeConnection(connection);
-    if (standby) {
-      return this.useConnection(standby);
+    const next = this.replacement ?? standby;
+    this.replacement = undefined;
+    if (next !== standby) {
+      standby?.close("a new connection has answered first");
+    }
+    if (next) {
+      return this.useConnection(next);
     }
     this.onStatus({ state: "connecting", error });
     const maxDelayMillis = connection.isActive()
       ? MAX_ACTIVE_DIAL_DELAY_MILLIS
       : MAX_IDLE_DIAL_DELAY_MILLIS;
     await sleep(getFailoverDelayMillis(maxDelayMillis), dialDelay.signal);
+  }
+
+  /**
+   * Leaves a silent server only once another has answered, or a round of attempts has failed. A
+   * stall of all servers would otherwise make every tab reconnect. See journal/reconnection-storms.md.
+   */
+  private async replaceSilentConnection(
+    silent: Connection,
+    reason: string,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const standby = this.standby.findConnection(silent);
+    const isStandbySilent = standby?.startSilenceTest();
+    if (standby && (await answersPing(standby, signal))) {
+      return signal.aborted ? undefined : silent.close(reason);
+    }
+    if (signal.aborted) {
+      return;
+    }
+    this.onStatus({
+      state: "connecting",
+      error: new Error(`url=${silent.url}: ${reason}`),
+    });
+    const dialed = await dialServers(this.urls, {
+      timeoutMillis: this.firstDialTimeoutMillis,
+      timeoutFactor: this.getTimeoutFactor(),
+      signal,
+    }).catch(() => undefined);
+    // A slow handshake suggests a shared stall, which is about to end at the silent server too.
+    await sleep(dialed?.getRoundTripMillis() ?? 0, signal);
+    if (!signal.aborted) {
+      this.replacement = dialed?.isOpen() ? dialed : undefined;
+      if (isStandbySilent?.()) {
+        standby?.close("the standby connection is silent too");
+      }
+      return silent.close(reason);
+    }
+    dialed?.close("the attempt was cancelled");
+    if (silent.isOpen()) {
+      this.onStatus({ state: "connected", url: silent.url });
+    }
   }
 
   private async dialStandby(
@@ -197,6 +249,25 @@ export class Connector {
     );
     return Math.min(2 ** excessCount, MAX_TIMEOUT_FACTOR);
   }
+}
+
+/** A late pong counts only after the same time again, since it suggests a shared stall. */
+async function answersPing(
+  connection: Connection,
+  signal: AbortSignal,
+): Promise<boolean> {
+  const startMillis = performance.now();
+  const answered = await Promise.race([
+    new Promise<boolean>((resolve) => connection.sendPing(() => resolve(true))),
+    sleep(
+      STANDBY_PONG_TIMEOUT_MILLIS + 2 * connection.getRoundTripMillis(),
+      signal,
+    ),
+  ]);
+  if (answered) {
+    await sleep(performance.now() - startMillis, signal);
+  }
+  return answered === true;
 }
 
 function shuffle<T>(elements: readonly T[]): T[] {

@@ -5,7 +5,10 @@ export interface MonitoredConnection {
   sendPing(onPong: () => void): void;
   getBytesBeforeInput(): number;
   findOldestUnansweredId(): number | undefined;
+  hasProgressReport(requestId?: number): boolean;
   isTransferring(): boolean;
+  /** Runs at each tick after a ping's timeout, until there is input. */
+  reportSilence(reason: string): void;
   close(reason: string): void;
 }
 
@@ -14,6 +17,8 @@ const IDLE_TICK_MILLIS = 1500;
 const ACTIVITY_WINDOW_MILLIS = 30_000;
 /** While a request waits for its response. */
 const SILENT_TICKS_BEFORE_PING = 2;
+/** After a report of progress. Ten pings a second from each waiting tab would sustain an overload. */
+const BUSY_SILENT_TICKS_BEFORE_PING = 9;
 const ACTIVE_SILENT_TICKS_BEFORE_PING = 15;
 /** 28.5 s: below the idle timeouts of common proxies, and above the interval of the server's heartbeats. */
 const IDLE_SILENT_TICKS_BEFORE_PING = 19;
@@ -26,7 +31,7 @@ const RECOVERY_INTERVAL_MILLIS = 2000;
 const PACKET_BYTES = 1400;
 
 /**
- * Closes a connection whose server is silent, or answers pings but not a request. It counts silence
+ * Reports a server that is silent, and leaves one that answers pings but not a request. It counts silence
  * in timer ticks, so that a blocked or suspended page does not blame its server. See
  * journal/browser-failover.md.
  */
@@ -34,7 +39,7 @@ export class HealthMonitor {
   private readonly createdMillis = performance.now();
   private cancelTimer?: () => void;
   private tickingSlowly = false;
-  private activeUntilMillis = 0;
+  private activityMillis = -Infinity;
   private roundTripMillis = 0;
   private awaitingPong = false;
   /** The ticks since the last input or ping. */
@@ -81,12 +86,16 @@ export class HealthMonitor {
   }
 
   recordActivity(): void {
-    this.activeUntilMillis = performance.now() + ACTIVITY_WINDOW_MILLIS;
+    this.activityMillis = performance.now();
     this.resumeQuickTicks();
   }
 
   isActive(): boolean {
-    return performance.now() < this.activeUntilMillis;
+    return this.getIdleMillis() < ACTIVITY_WINDOW_MILLIS;
+  }
+
+  getIdleMillis(): number {
+    return performance.now() - this.activityMillis;
   }
 
   /** Must follow the start of a request or a download. */
@@ -115,7 +124,9 @@ export class HealthMonitor {
 
   private getTicksBeforePing(): number {
     if (this.isWaiting()) {
-      return SILENT_TICKS_BEFORE_PING;
+      return this.connection.hasProgressReport(this.oldestRequestId)
+        ? BUSY_SILENT_TICKS_BEFORE_PING
+        : SILENT_TICKS_BEFORE_PING;
     }
     return this.tickingSlowly
       ? IDLE_SILENT_TICKS_BEFORE_PING
@@ -135,7 +146,7 @@ export class HealthMonitor {
         silentMillis >=
         this.scaleTimeout(PING_TIMEOUT_MILLIS) + transferMillis
       ) {
-        return this.connection.close(
+        this.connection.reportSilence(
           `the server did not answer a ping within ${silentMillis} ms`,
         );
       }
@@ -145,7 +156,9 @@ export class HealthMonitor {
     ) {
       this.sendPing();
     }
-    this.scheduleTick();
+    if (this.cancelTimer) {
+      this.scheduleTick();
+    }
   }
 
   /** An answer counts as late at half of its normal timeout, so a wait never shortens its own limit. */

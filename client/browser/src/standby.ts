@@ -11,6 +11,9 @@ const FIRST_ROUND_INTERVAL_MILLIS = 1000;
 const MAX_ROUND_INTERVAL_MILLIS = 300_000;
 /** A server that lacks connections closes a standby one sooner, which counts as a failed round. */
 const MIN_STABLE_MILLIS = 30_000;
+/** Such a handshake suggests an overload, in which other tabs still lack their first connection. */
+const SLOW_HANDSHAKE_MILLIS = 1000;
+const OVERLOAD_DELAY_MILLIS = 15_000;
 
 /** Returns a new connection, preferably to another server than that of `main`, or throws. */
 export type StandbyDialer = (
@@ -47,6 +50,10 @@ export class Standby {
   /** Must follow each change of the connection in use. */
   setMainConnection(main: Connection): void {
     this.main = main;
+    if (main.getRoundTripMillis() >= SLOW_HANDSHAKE_MILLIS) {
+      this.nextRoundMillis =
+        performance.now() + OVERLOAD_DELAY_MILLIS * (1 + Math.random());
+    }
     this.scheduleRound();
   }
 

@@ -15,6 +15,7 @@ final class PingMonitor {
   private static final int IDLE_TICK_MILLIS = 1500;
   private static final int ACTIVITY_WINDOW_MILLIS = 30_000;
   private static final int SILENT_TICKS_BEFORE_PING = 2;
+  private static final int BUSY_SILENT_TICKS_BEFORE_PING = 9;
   private static final int ACTIVE_SILENT_TICKS_BEFORE_PING = 15;
   private static final int IDLE_SILENT_TICKS_BEFORE_PING = 19;
   private static final int PING_TIMEOUT_MILLIS = 200;
@@ -45,9 +46,10 @@ final class PingMonitor {
   private long sentBytes;
   private long acknowledgedBytes;
   private long drainedMillis;
-  private long activeUntilMillis;
+  private long activityMillis = Long.MIN_VALUE / 2;
   private long roundTripMillis;
   private boolean awaitingPong;
+  private int reportedRequestId;
   private int silentTickCount;
   private int oldestRequestId;
   private int oldestRequestTickCount;
@@ -74,13 +76,24 @@ final class PingMonitor {
     silentTickCount = 0;
   }
 
+  void recordProgress(int requestId) {
+    if (requestId == socket.findOldestUnansweredId()) {
+      reportedRequestId = requestId;
+      oldestReceivedMillis = NOT_RECEIVED;
+    }
+  }
+
   void recordActivity() {
-    activeUntilMillis = getMillis() + ACTIVITY_WINDOW_MILLIS;
+    activityMillis = getMillis();
     resumeQuickTicks();
   }
 
   boolean isActive() {
-    return getMillis() < activeUntilMillis;
+    return getIdleMillis() < ACTIVITY_WINDOW_MILLIS;
+  }
+
+  long getIdleMillis() {
+    return getMillis() - activityMillis;
   }
 
   void resumeQuickTicks() {
@@ -154,7 +167,9 @@ final class PingMonitor {
 
   private int getTicksBeforePing() {
     if (oldestRequestId != 0) {
-      return SILENT_TICKS_BEFORE_PING;
+      return reportedRequestId == oldestRequestId
+          ? BUSY_SILENT_TICKS_BEFORE_PING
+          : SILENT_TICKS_BEFORE_PING;
     }
     return tickingSlowly ? IDLE_SILENT_TICKS_BEFORE_PING : ACTIVE_SILENT_TICKS_BEFORE_PING;
   }
@@ -194,13 +209,14 @@ final class PingMonitor {
               / MIN_TRANSFER_BYTES_PER_MILLI;
       if ((long) silentTickCount * TICK_MILLIS
           >= scaleTimeout(PING_TIMEOUT_MILLIS) + transferMillis) {
-        socket.close("the server did not answer a ping");
-        return;
+        socket.reportSilence();
       }
     } else if (Math.max(silentTickCount, oldestRequestTickCount) >= getTicksBeforePing()) {
       sendProbe();
     }
-    scheduleTick();
+    if (timerId != 0) {
+      scheduleTick();
+    }
   }
 
   private long scaleTimeout(long baseMillis) {

@@ -47,6 +47,7 @@ final class TabConnector {
   private long nextDialNanos;
   private @Nullable TabDial dial;
   private @Nullable TabDial standbyDial;
+  private @Nullable TabSocket replacement;
   private int failureCount;
   private boolean dialDelayed;
   private int totalLossCount;
@@ -96,6 +97,11 @@ final class TabConnector {
     double limitMillis =
         Math.min(FIRST_BACKOFF_MILLIS * Math.pow(2, previousFailureCount), MAX_BACKOFF_MILLIS);
     return limitMillis * (1 + loop.getRandom().nextDouble()) / 2;
+  }
+
+  /** Returns between {@code minMillis} and twice that. */
+  long sampleDelayMillis(long minMillis) {
+    return loop.getRandom().nextLong(minMillis, 2 * minMillis);
   }
 
   double sampleFailoverDelayMillis(int maxMillis) {
@@ -168,6 +174,16 @@ final class TabConnector {
     }
   }
 
+  TabDial dialReplacement(Consumer<@Nullable TabSocket> resultHandler) {
+    return new TabDial(this, servers, getFirstDialTimeoutMillis(), resultHandler);
+  }
+
+  /** Without {@code dialed}, the tab continues on its standby socket, or dials. */
+  void replaceSocket(TabSocket silent, @Nullable TabSocket dialed) {
+    replacement = dialed != null && dialed.findLossReason() == null ? dialed : null;
+    silent.close("the server did not answer a ping");
+  }
+
   private void handleDialResult(@Nullable TabSocket winner) {
     if (winner == null) {
       Collections.rotate(servers, -1);
@@ -185,6 +201,7 @@ final class TabConnector {
     Collections.rotate(servers, -1 - servers.indexOf(opened.server));
     context.addConnectedTabs(opened.server, 1);
     opened.recordActivity();
+    opened.setSilenceHandler(silent -> new SilentSocketReplacer(this, silent).start());
     standby.setMainSocket(opened);
     while (socket != null && !waiters.isEmpty()) {
       waiters.remove().accept(opened);
@@ -203,8 +220,15 @@ final class TabConnector {
     }
     context.recordReconnection();
     lossTimesNanos.add(loop.getNanoTime());
-    TabSocket replacement = standby.takeSocket(lost);
-    if (replacement == null) {
+    TabSocket next = standby.takeSocket(lost);
+    if (replacement != null) {
+      if (next != null) {
+        next.close("a new socket has answered first");
+      }
+      next = replacement;
+      replacement = null;
+    }
+    if (next == null) {
       dialDelayed = true;
       int lossCount = ++totalLossCount;
       int maxMillis = lost.isActive() ? MAX_ACTIVE_DIAL_DELAY_MILLIS : MAX_IDLE_DIAL_DELAY_MILLIS;
@@ -216,7 +240,7 @@ final class TabConnector {
             }
           });
     } else {
-      useSocket(replacement);
+      useSocket(next);
     }
   }
 }

@@ -37,10 +37,14 @@ final class TabSocket {
   private static final int PING = 4;
   private static final int HELLO = 5;
   private static final int DRAINING = 6;
+  private static final int HEARTBEAT = 7;
   private static final int WATCH = 8;
   private static final int SUSPICION = 9;
 
   private static final int SUSPICION_TIMEOUT_MILLIS = 15;
+  private static final int MIN_IDLE_MILLIS = 3000;
+  private static final int IDLE_TIME_DIVISOR = 50;
+  private static final int MAX_IDLE_DELAY_MILLIS = 285;
   private static final int MAX_IN_TRANSIT_BYTES = 4 << 10;
 
   /** A request or a response. Its head has the pseudo-headers. */
@@ -92,6 +96,12 @@ final class TabSocket {
 
   private @Nullable TabSocket watched;
   private Runnable clusterProbe = () -> {};
+
+  /** Null if silence closes the socket. */
+  private @Nullable Consumer<TabSocket> silenceHandler;
+
+  /** Runs at the next input or loss. Null unless a silence has been reported. */
+  private @Nullable Runnable silenceEndHandler;
 
   /** Why the socket takes no further request, or null. */
   private @Nullable String lossReason;
@@ -218,7 +228,7 @@ final class TabSocket {
     }
     BooleanSupplier isSilent = main.startSilenceTest();
     loop.schedule(
-        MILLISECONDS.toNanos(2 * main.getRoundTripMillis() + SUSPICION_TIMEOUT_MILLIS),
+        MILLISECONDS.toNanos(main.getSuspicionTimeoutMillis()),
         () -> {
           if (lossReason == null) {
             sendPing(
@@ -234,6 +244,38 @@ final class TabSocket {
             }
           }
         });
+  }
+
+  private long getSuspicionTimeoutMillis() {
+    long idleMillis = findOldestUnansweredId() == 0 ? monitor.getIdleMillis() : 0;
+    return 2 * getRoundTripMillis()
+        + SUSPICION_TIMEOUT_MILLIS
+        + Math.clamp((idleMillis - MIN_IDLE_MILLIS) / IDLE_TIME_DIVISOR, 0, MAX_IDLE_DELAY_MILLIS);
+  }
+
+  /** {@code handler} must call {@link #setSilenceEndHandler}. */
+  void setSilenceHandler(Consumer<TabSocket> handler) {
+    silenceHandler = handler;
+  }
+
+  void setSilenceEndHandler(Runnable handler) {
+    silenceEndHandler = handler;
+  }
+
+  void reportSilence() {
+    if (silenceHandler == null || lossReason != null) {
+      close("the server did not answer a ping");
+    } else if (silenceEndHandler == null) {
+      silenceHandler.accept(this);
+    }
+  }
+
+  private void endSilence() {
+    Runnable handler = silenceEndHandler;
+    silenceEndHandler = null;
+    if (handler != null) {
+      handler.run();
+    }
   }
 
   boolean sharesServerWith(TabSocket other) {
@@ -279,6 +321,7 @@ final class TabSocket {
   private void handleMessage(ByteBuf message) {
     inputCount++;
     monitor.recordInput();
+    endSilence();
     int kind = message.readUnsignedByte();
     int requestId = message.readInt();
     ByteBuf head = message.readSlice(message.readUnsignedShort());
@@ -292,6 +335,7 @@ final class TabSocket {
         helloHandler.accept(this);
       }
       case PING -> monitor.handlePong();
+      case HEARTBEAT -> monitor.recordProgress(requestId);
       case SUSPICION -> testWatchedServer();
       case DRAINING -> reportLoss("the server is stopping");
       default -> handleResponsePart(kind, requestId, head, ByteBufUtil.getBytes(message));
@@ -334,6 +378,7 @@ final class TabSocket {
   private void reportLoss(String reason) {
     if (lossReason == null) {
       lossReason = reason;
+      endSilence();
       lossHandler.accept(this);
     }
   }

@@ -12,6 +12,8 @@ final class TabStandby {
   private static final int ATTEMPTS_PER_ROUND = 3;
   private static final int MAX_REOPEN_DELAY_MILLIS = 2000;
   private static final long MIN_STABLE_MILLIS = 30_000;
+  private static final long SLOW_HANDSHAKE_MILLIS = 1000;
+  private static final long OVERLOAD_DELAY_MILLIS = 15_000;
   private static final long FIRST_ROUND_INTERVAL_MILLIS = 1000;
   private static final long MAX_ROUND_INTERVAL_MILLIS = 300_000;
 
@@ -43,6 +45,9 @@ final class TabStandby {
 
   void setMainSocket(TabSocket main) {
     mainSocket = main;
+    if (main.getRoundTripMillis() >= SLOW_HANDSHAKE_MILLIS) {
+      nextRoundMillis = connector.getMillis() + connector.sampleDelayMillis(OVERLOAD_DELAY_MILLIS);
+    }
     scheduleRound();
   }
 

@@ -44,6 +44,12 @@ final class FairScheduler {
    */
   static final long MIN_BUDGET_NANOS = 4 * QUANTUM_NANOS;
 
+  /**
+   * Up to this, they also get half of the time by which the rest of a backlogged iteration exceeds
+   * the limit. A gateway's input has no limit, and would otherwise leave them a tenth of the loop.
+   */
+  static final long MAX_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final int RESERVE_DIVISOR = 4;
 
   private final LongSupplier clock;
@@ -134,6 +140,10 @@ final class FairScheduler {
     nowNanos = runTasks(writeTasks, nowNanos, Math.max(MAX_WRITE_NANOS, 2 * flushNanos));
     long iterationNanos = Math.min(limitNanos, MAX_FLUSH_FACTOR * flushNanos);
     long minBudgetNanos = MIN_BUDGET_NANOS + getBacklogNanos() / 2;
+    if (limitNanos == MAX_LIMIT_NANOS) {
+      long excessNanos = nowNanos - sliceEndNanos - MAX_LIMIT_NANOS;
+      minBudgetNanos = Math.max(minBudgetNanos, Math.min(excessNanos / 2, MAX_BUDGET_NANOS));
+    }
     long endNanos =
         nowNanos + Math.max(minBudgetNanos, iterationNanos - (nowNanos - sliceEndNanos));
     int waitingQueues = findWaitingQueues();

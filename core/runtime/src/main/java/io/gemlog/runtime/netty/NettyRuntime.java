@@ -50,6 +50,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   /** With fewer, a busy loop accepts a connection only after its client has given it up. */
   private static final int MAX_ACCEPTS_PER_ITERATION = 16;
 
+  private static final int TCP_ESTABLISHED = 1;
+
   private final long startNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Transport transport;
@@ -391,6 +393,12 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return channel instanceof EpollSocketChannel socket && socket.isOpen()
         ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataSent())
         : Long.MAX_VALUE;
+  }
+
+  /** Returns whether the peer has closed or reset the open {@code channel}; with NIO, false. */
+  public static boolean isClosedByPeer(Channel channel) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.tcpInfo().state() != TCP_ESTABLISHED;
   }
 
   /** Returns a bootstrap for connections of another protocol, which share this loop. */

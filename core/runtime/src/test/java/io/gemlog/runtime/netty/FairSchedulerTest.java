@@ -72,6 +72,17 @@ class FairSchedulerTest {
   }
 
   @Test
+  void deliveriesGetAShareOfIterationsThatInputMakesLong() {
+    addTasks(DELIVERY, 100_000);
+    IntStream.range(0, 100).forEach(index -> runSliceAfter(0));
+
+    assertThat(runSliceAfter(5 * MAX_LIMIT_NANOS).size() * QUANTUM_NANOS)
+        .isEqualTo(2 * MAX_LIMIT_NANOS);
+    assertThat(runSliceAfter(100 * MAX_LIMIT_NANOS).size() * QUANTUM_NANOS)
+        .isEqualTo(FairScheduler.MAX_BUDGET_NANOS);
+  }
+
+  @Test
   void iterationsLengthenUpToTheLimitWhileTasksAreLeftOver() {
     addTasks(READ, 10_000);
     assertThat(runSliceAfter(0)).hasSize(QUANTA_PER_SLICE);

@@ -42,6 +42,10 @@ final class AdmissionLimit {
     return count.get() > limit - limit / 8;
   }
 
+  int getFreeCount() {
+    return currentLimit.getAsInt() - count.get();
+  }
+
   int getCount() {
     return count.get();
   }

@@ -69,6 +69,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   private boolean disconnected;
   private Transfers.@Nullable Transfer transfer;
   private int chargedHeadBytes;
+  private int pendingResultCount;
   private Runnable disconnectHandler = () -> {};
   private Runnable drainHandler = () -> {};
   private Runnable responseHandler = () -> {};
@@ -310,10 +311,18 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
 
   private <T> void awaitResult(
       CompletableFuture<T> future, Consumer<T> action, Consumer<Throwable> failureHandler) {
+    pendingResultCount++;
     future.handle(
         (result, failure) -> {
           Runnable task =
-              failure == null ? () -> action.accept(result) : () -> failureHandler.accept(failure);
+              () -> {
+                pendingResultCount--;
+                if (failure == null) {
+                  action.accept(result);
+                } else {
+                  failureHandler.accept(failure);
+                }
+              };
           if (channel.eventLoop().inEventLoop()) {
             runGuarded(task);
           } else {
@@ -321,6 +330,11 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
           }
           return null;
         });
+  }
+
+  /** Returns whether the response has yet to start, and waits for a result of the cluster. */
+  final boolean awaitsCluster() {
+    return pendingResultCount > 0 && !responseStarted;
   }
 
   /** Tells the client of a WebSocket that the request is in progress. */

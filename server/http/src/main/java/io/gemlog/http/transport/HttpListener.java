@@ -3,7 +3,9 @@ package io.gemlog.http.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.Settings;
+import io.gemlog.runtime.netty.DescriptorShare;
 import io.gemlog.runtime.netty.NettyRuntime;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -27,11 +29,8 @@ public final class HttpListener {
    */
   private static final int CONNECTIONS_PER_BUSY_WORKER = 1024;
 
-  /**
-   * With one, a busy loop accepted fewer connections than arrived, and answered only the handshakes
-   * that their tabs had abandoned. See journal/opening-storms.md.
-   */
-  private static final int MAX_ACCEPTS_PER_ITERATION = 32;
+  /** Enough to keep the kernel's queue short, so that {@link AcceptQueue} decides the order. */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 256;
 
   /** Creates the routes of one loop. */
   public interface RouteFactory {
@@ -48,6 +47,9 @@ public final class HttpListener {
   private final List<HttpWorker> workers = new CopyOnWriteArrayList<>();
   private final Drain drain;
   private final CompletableFuture<Channel> bound = new CompletableFuture<>();
+  private final AcceptQueue<Channel> acceptQueue;
+  private final DeferredTask startTask;
+  private boolean acceptsPaused;
 
   /**
    * Creates the first worker.
@@ -69,6 +71,8 @@ public final class HttpListener {
     this.maxWorkerCount =
         Math.min(
             settings.get(HttpSettings.MAX_THREADS), Runtime.getRuntime().availableProcessors());
+    this.acceptQueue = new AcceptQueue<>(firstRuntime::getNanoTime, new ChannelStarter());
+    this.startTask = new DeferredTask(firstRuntime, this::startChannels);
     addWorker(firstRuntime);
   }
 
@@ -114,6 +118,46 @@ public final class HttpListener {
   }
 
   private void acceptChannel(Channel channel) {
+    DescriptorShare.HTTP.addConnections(1);
+    acceptQueue.addConnection(channel);
+    startTask.request();
+    updateAccepts();
+  }
+
+  private void startChannels() {
+    if (acceptQueue.startConnections()) {
+      firstRuntime.schedule(0, startTask::request);
+    }
+    updateAccepts();
+  }
+
+  private void updateAccepts() {
+    boolean full = !acceptQueue.hasCapacity(limits.connections().getFreeCount());
+    if (full != acceptsPaused) {
+      acceptsPaused = full;
+      bound.join().config().setAutoRead(!full);
+    }
+  }
+
+  private final class ChannelStarter implements AcceptQueue.Handler<Channel> {
+    @Override
+    public void startConnection(Channel channel) {
+      DescriptorShare.HTTP.addConnections(-1);
+      assignChannel(channel);
+    }
+
+    @Override
+    public boolean discardIfAbandoned(Channel channel) {
+      boolean abandoned = NettyRuntime.isClosedByPeer(channel);
+      if (abandoned) {
+        DescriptorShare.HTTP.addConnections(-1);
+        channel.unsafe().closeForcibly();
+      }
+      return abandoned;
+    }
+  }
+
+  private void assignChannel(Channel channel) {
     if (limits.connections().isExhausted()) {
       channel.unsafe().closeForcibly();
       return;

@@ -43,6 +43,7 @@ public final class ServerWatches implements ClusterObserver {
 
   private boolean sending;
   private boolean probing;
+  private long reachesPeersUntilNanos = Long.MIN_VALUE;
 
   ServerWatches(EventLoop loop) {
     this.loop = loop;
@@ -65,10 +66,15 @@ public final class ServerWatches implements ClusterObserver {
 
   private void runProbes() {
     probing = false;
-    if (tester != null) {
-      probes.handleTick(tester);
+    if (tester != null && probes.handleTick(tester)) {
+      reachesPeersUntilNanos = loop.getNanoTime() + 3 * SilenceProbes.TICK_NANOS;
     }
     scheduleProbes();
+  }
+
+  /** Returns whether most watched servers have just answered, so that this one is not cut off. */
+  boolean reachesPeers() {
+    return loop.getNanoTime() < reachesPeersUntilNanos;
   }
 
   /** Returns the id of the server that {@code socket} has watched, or 0. */

@@ -2,7 +2,9 @@ package io.gemlog.http.transport;
 
 import io.gemlog.client.ClusterObserver.SilenceTester;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,8 @@ final class SilenceProbes {
   /** All probes, in the order of their next pings. */
   private final Queue<Probe> turns = new ArrayDeque<>();
 
+  private final List<Probe> pinged = new ArrayList<>();
+
   /** {@code reporter} gets each silence of a server, at each tick until it returns true. */
   SilenceProbes(IntPredicate isWatched, IntPredicate reporter) {
     this.isWatched = isWatched;
@@ -59,17 +63,21 @@ final class SilenceProbes {
     }
   }
 
-  void handleTick(SilenceTester tester) {
+  /** Returns whether most servers that were pinged at the previous tick have sent anything. */
+  boolean handleTick(SilenceTester tester) {
     turns.forEach(this::checkProbe);
-    int pingCount = 0;
-    for (int count = turns.size(); count > 0 && pingCount < MAX_PINGS_PER_TICK; count--) {
+    boolean mostAnswered =
+        2 * pinged.stream().filter(probe -> probe.isSilent == null).count() > pinged.size();
+    pinged.clear();
+    for (int count = turns.size(); count > 0 && pinged.size() < MAX_PINGS_PER_TICK; count--) {
       Probe probe = turns.remove();
       turns.add(probe);
       if (isWatched.test(probe.serverId)) {
-        pingCount++;
+        pinged.add(probe);
         probe.isSilent = tester.startSilenceTest(probe.serverId);
       }
     }
+    return mostAnswered;
   }
 
   private void checkProbe(Probe probe) {

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     implements HttpConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketConnection.class);
   private static final int MAX_OPEN_REQUESTS = 2000;
+
+  /** Below the client's timeout of 750 ms, and above the time in which a cut shows. */
+  private static final long WAIT_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private static final WebSocketDecoderConfig DECODER_CONFIG =
       WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(SocketMessage.MAX_BYTES).build();
 
@@ -46,6 +51,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final Set<SocketExchange> uploads = new HashSet<>();
 
   private long idleDeadlineNanos;
+  private long nextWaitReportNanos = Long.MIN_VALUE;
   private boolean drainAnnounced;
 
   /** Installs the codec at the end of the channel's pipeline, and sends {@code hello}. */
@@ -83,7 +89,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private void handleMessage(SocketMessage message) {
     switch (message.kind()) {
-      case PING -> output.writeControl(Kind.PING, message.requestId());
+      case PING -> {
+        reportWaits();
+        output.writeControl(Kind.PING, message.requestId());
+      }
       case ABORT -> cancelExchange(message.requestId());
       case PART, END -> {
         if (message.head().isReadable()) {
@@ -104,6 +113,18 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       case WATCH -> watchServer(/* serverId= */ message.requestId());
       case HELLO, DRAINING, HEARTBEAT, SUSPICION ->
           throw new DecoderException("only a server may send kind=" + message.kind());
+    }
+  }
+
+  /**
+   * Keeps the client from leaving for a delay that any server would have, such as a stalled disk.
+   * See journal/reconnection-storms.md.
+   */
+  private void reportWaits() {
+    long nowNanos = worker.getNanoTime();
+    if (nowNanos >= nextWaitReportNanos && worker.watches.reachesPeers()) {
+      nextWaitReportNanos = nowNanos + WAIT_REPORT_INTERVAL_NANOS;
+      List.copyOf(exchanges.values()).forEach(SocketExchange::reportWait);
     }
   }
 

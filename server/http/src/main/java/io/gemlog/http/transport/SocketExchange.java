@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A request on a {@link SocketConnection}. A failure aborts only that request. */
 final class SocketExchange extends Exchange {
+  /** After about 5 s the client may try another server, which may have less load. */
+  private static final int MAX_WAIT_REPORTS = 12;
+
   private final SocketConnection connection;
   private final int requestId;
   private final Map<String, String> requestHeaders;
   private long receiveDeadlineNanos;
   private long remainingBodyBytes = UNKNOWN_LENGTH;
+  private int waitCheckCount;
   private boolean headCharged;
   private boolean routed;
   private boolean open = true;
@@ -119,6 +123,13 @@ final class SocketExchange extends Exchange {
   public void reportProgress() {
     if (open && channel.isWritable()) {
       connection.output.writeControl(Kind.HEARTBEAT, requestId);
+    }
+  }
+
+  /** Reports progress if the request waits for the cluster, as it did at the previous call. */
+  void reportWait() {
+    if (awaitsCluster() && waitCheckCount <= MAX_WAIT_REPORTS && waitCheckCount++ > 0) {
+      reportProgress();
     }
   }
 

@@ -1,0 +1,31 @@
+# A pause delayed saves more than in 0.3.0
+
+- **Found by:** The comparison with `92e86470` (by a model), which left [four candidates](single-core-servers.md#final-figures).
+- **Symptom:** With 1,000 tabs on servers of one core, the longest save took 224 ms against 119. Among 402 servers, tabs lost three times as many connections.
+
+## Separating the causes
+
+`compare-yjs gemlog --threads 3 --pause -- tabs --warmup 35 --duration 2`, in a random order, four clusters side by side on an idle VM. Each row is the mean and the range of six runs, in ms.
+
+| Variant | Longest save | Longest delivery | Suspended after |
+|---|---|---|--:|
+| `92e86470` | 130 (83 to 179) | 441 (121 to 819) | 50 |
+| `8f88f5e8` | 174 (137 to 204) | 219 (169 to 264) | 40 |
+| With the client of `92e86470` | 158 (130 to 193) | 682 (199 to 987) | 43 |
+| **Idle viewers move later** | 139 (123 to 153) | 170 (144 to 188) | 45 |
+| **The low compile thresholds** | 132 (72 to 168) | 192 (123 to 236) | 41 |
+| Both | 152 (91 to 199) | 178 (129 to 225) | 36 |
+| C1 at nice 10 after the warm-up | 143 (102 to 185) | 175 (161 to 194) | 52 |
+| A heap of 1 GiB, touched in advance | 190 (156 to 222) | 226 (200 to 255) | 56 |
+
+Detection was not late, and page faults were not the cause. Three changes each gained 30 to 40 ms, which is about the deviation of one run, and two of them did not add up. So no single cause is proved; each takes work from the saturated cores.
+
+## Fix
+
+- A viewer whose last entry is over 3 s old waits 1 ms longer for its server for each further 50 ms, and at most 300 ms in all. In the trial the delay began without those 3 s.
+- A server of one core has the low thresholds again.
+
+The first also addresses the lost connections. With about 65 suspensions a minute and 250 tabs a server, 16,000 losses mean that nearly every suspension moved all tabs of its server. An idle viewer now stays through a pause of up to 300 ms after the notice. That was not measured in a fleet.
+
+- **Cost:** An entry that ends a quiet period during a pause reaches that server's viewers up to 285 ms later. C1 takes 3.0 s instead of 2.3 in a warm-up.
+- **Test:** `client-hedging.test.ts`
