@@ -72,4 +72,4 @@ The dropped tail is the release's own fault, and needs a replica that stops befo
 
 Seed 819 reported that a witness lacked an acknowledged append. The audit was wrong. The append had committed on three other servers before that witness was appointed, and only its retry was answered afterwards. The same server was also a witness of the shard's other half, which inherited the record from before the split, and the audit took that sync for a copy of the first half. It now ignores a sync as a witness if the server got the record only in another shard's stream.
 
-The audit still has one such error, in 1 of 4,800 new seeds (90002945). It sees the syncs of a whole server, so it counted a new witness as a holder when another partition of that server synced the record again. The messages show that the witness never got the record, which had committed on two other servers with a copy count of two. Counting only the witnesses that were sent a record would end both errors; that was not done. Three more of those seeds failed to converge, for the cause that 2ea74f73 fixes, and pass with it.
+The audit still has one such error, in 1 of 4,800 new seeds (90002945). It sees the syncs of a whole server, so it counted a new witness as a holder when another partition of that server synced the record again. The messages show that the witness never got the record, which had committed on two other servers with a copy count of two. Counting only the witnesses that were sent a record would end both errors. That was done later: in a copy of `92e86470`, the seed fails with the old audit, and it and 819 pass with the new. Three more of those seeds failed to converge, for the cause that 2ea74f73 fixes, and pass with it.

@@ -18,4 +18,4 @@
 
 ## An audit that was too strict
 
-Seed 637 failed in the same run. After a justified `admin reopen`, a former witness returned with uncommitted records beyond the reopened tail, and the status advised `accept-loss`. That is the documented answer, since such a server cannot tell that they are uncommitted. The simulated operator had permitted that advice only after a salvage, and now also for a shard that it has reopened. That is less strict than it could be, since it does not require those records to be uncommitted. The checks of acknowledged appends are unchanged.
+Seed 637 failed in the same run. After a justified `admin reopen`, a former witness returned with uncommitted records beyond the reopened tail, and the status advised `accept-loss`. That is the documented answer, since such a server cannot tell that they are uncommitted. The simulated operator had permitted that advice only after a salvage, and now also for a shard that it has reopened. At first it did not require those records to be uncommitted. It now rejects the advice if any primary had announced a commit beyond the reopened tail, and seed 637 of that commit still passes. The checks of acknowledged appends are unchanged.

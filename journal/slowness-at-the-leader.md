@@ -44,7 +44,7 @@ With packets dropped by the kernel, on five servers on a busy machine, one run e
 ## Costs
 
 - With a spare server, one that loses 1% of its packets can be exchanged. It used to stay.
-- An idle cluster of three notices a loss of 5% some seconds later, since only probes show it.
+- An idle cluster of three notices a loss of 5% some seconds later, since only probes show it. [More probes](idle-link-that-loses-packets.md) have ended that.
 - A delay below 40 ms is still tolerated.
 
 ## The rules

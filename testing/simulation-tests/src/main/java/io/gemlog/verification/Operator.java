@@ -11,6 +11,7 @@ import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.Partitions;
 import io.gemlog.protocol.cluster.ServerInfo;
+import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.replication.control.ViewStore;
 import io.gemlog.simulation.SimulatedDisk;
 import io.gemlog.simulation.Simulation;
@@ -37,7 +38,8 @@ record Operator(
     Simulation simulation,
     SimulatedCluster cluster,
     LossBudget budget,
-    Set<Integer> reopenedShards) {
+    Set<Integer> reopenedShards,
+    AnnouncedCommits commits) {
   private static final Logger LOGGER = LoggerFactory.getLogger(Operator.class);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
@@ -53,7 +55,12 @@ record Operator(
   private static final Duration NETWORK_ALERT_TIMEOUT = Duration.ofSeconds(5);
 
   Operator(Simulation simulation, SimulatedCluster cluster, LossBudget budget) {
-    this(simulation, cluster, budget, new HashSet<>());
+    this(
+        simulation,
+        cluster,
+        budget,
+        new HashSet<>(),
+        new AnnouncedCommits(simulation.getNetwork()));
   }
 
   /** Runs until every shard has three running members and every controller votes. */
@@ -208,21 +215,15 @@ record Operator(
    * The configuration that leads to a salvage or a confirmation is checked when it is published.
    */
   private void checkAdvice(BlockedShard blocked) {
-    boolean salvaged =
-        !cluster
-            .getMonitor()
-            .getView()
-            .getShard(blocked.shard())
-            .recoveries()
-            .getSalvages()
-            .isEmpty();
+    ShardConfiguration shard = cluster.getMonitor().getView().getShard(blocked.shard());
+    boolean salvaged = !shard.recoveries().getSalvages().isEmpty();
+    // After a reopening, a server that was not asked cannot tell that its tail is uncommitted.
+    boolean hasUncommittedTail =
+        reopenedShards.contains(blocked.shard()) && !commits.hasLostCommit(shard);
     SELF_RECOVERY.check(
         blocked.command().contains("salvage")
             || awaitsConfirmation(blocked)
-            // After a reopening, a server that was not asked cannot tell that its tail is
-            // uncommitted.
-            || ((salvaged || reopenedShards.contains(blocked.shard()))
-                && blocked.command().contains("accept-loss")),
+            || ((salvaged || hasUncommittedTail) && blocked.command().contains("accept-loss")),
         "no loss justifies %s",
         blocked);
   }

@@ -48,6 +48,7 @@ final class SimulatedConnection implements Connection {
   private long readBytes;
   private ByteReader frameReader = new ByteReader(NO_BYTES);
   private boolean fromClient;
+  private boolean ownedByClient;
   private boolean inboundEnded;
   private boolean deliveryPending;
   private boolean readEnabled = true;
@@ -95,6 +96,7 @@ final class SimulatedConnection implements Connection {
     }
     if (!network.isDropped(machine, peer.machine, message)) {
       Message sent = message instanceof Hello hello ? machine.limitVersion(hello) : message;
+      ownedByClient |= message instanceof Hello hello && hello.role() == Role.CLIENT;
       MessageCodec.selectVersion(negotiation.recordSent(sent), output);
       MessageCodec.writeMessage(sent, output);
     }
@@ -293,7 +295,11 @@ final class SimulatedConnection implements Connection {
       negotiation.recordReceived(message);
       fromClient |= message instanceof Hello hello && hello.role() == Role.CLIENT;
       process.chargeMessageCost();
-      requireNonNull(handler).onMessage(message);
+      requireNonNull(handler)
+          .onMessage(
+              ownedByClient && message instanceof Hello hello
+                  ? machine.restoreVersion(hello)
+                  : message);
     }
     frameReader = new ByteReader(NO_BYTES);
     return true;

@@ -157,8 +157,19 @@ public final class SimulatedMachine {
   }
 
   Hello limitVersion(Hello hello) {
+    return withVersion(hello, Math.min(hello.protocolVersion(), maxProtocolVersion));
+  }
+
+  /** A node greets a client with the client's version, which the client takes for the current. */
+  Hello restoreVersion(Hello reply) {
+    return reply.protocolVersion() == maxProtocolVersion
+        ? withVersion(reply, PROTOCOL_VERSION)
+        : reply;
+  }
+
+  private static Hello withVersion(Hello hello, int protocolVersion) {
     return new Hello(
-        Math.min(hello.protocolVersion(), maxProtocolVersion),
+        protocolVersion,
         hello.clusterId(),
         hello.role(),
         hello.id(),

@@ -1,6 +1,7 @@
 package io.gemlog.replication.peer;
 
 import io.gemlog.protocol.cluster.PeerDelay.Lateness;
+import io.gemlog.protocol.cluster.SlowServer.Cause;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.EventLoop;
@@ -40,6 +41,8 @@ final class LatencyMonitor {
   /** Two probes of a peer are at least this multiple of the peers' median delay apart. */
   private static final int PROBE_INTERVAL_FACTOR = 16;
 
+  private static final long MIN_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
   /** Each probe renews a report, and its reply another. */
   private static final long MAX_PROBE_INTERVAL_NANOS = REPORT_LIFETIME_NANOS * 3 / 4;
 
@@ -52,6 +55,12 @@ final class LatencyMonitor {
   private boolean observationDue;
   private int paddedPeerIndex;
   private long nextPaddingNanos;
+
+  /** What the padding has added to the round trip of the last padded probe. */
+  private long paddingDelayNanos;
+
+  private boolean paddingAnnounced;
+  private long minIntervalNanos;
   private long lastTickNanos;
   private long recentPauseNanos;
 
@@ -103,11 +112,12 @@ final class LatencyMonitor {
           Math.max(0, TimeUnit.MICROSECONDS.toNanos(probe.stallMicros()) - ownDiskNanos),
           TimeUnit.MICROSECONDS.toNanos(probe.pauseMicros()));
       if (sender.probing.paddedId == probe.id()) {
-        long addedNanos = latency.getRoundTripNanos() - latency.getMinRoundTripNanos();
+        paddingDelayNanos = latency.getRoundTripNanos() - latency.getMinRoundTripNanos();
         long intervalNanos =
-            Math.min(PADDING_INTERVAL_FACTOR * addedNanos, MAX_PADDING_INTERVAL_NANOS);
+            Math.min(PADDING_INTERVAL_FACTOR * paddingDelayNanos, MAX_PADDING_INTERVAL_NANOS);
         nextPaddingNanos = Math.max(nextPaddingNanos, nowNanos + intervalNanos);
       }
+      scheduleSample(sender);
     }
   }
 
@@ -156,13 +166,13 @@ final class LatencyMonitor {
     lastTickNanos = nowNanos;
 
     long[] sortedMeans = getSortedMeans();
-    long minIntervalNanos =
+    minIntervalNanos =
         sortedMeans.length == 0
             ? 0
             : Math.min(
                 PROBE_INTERVAL_FACTOR * sortedMeans[(sortedMeans.length - 1) / 2],
                 MAX_PROBE_INTERVAL_NANOS);
-    Peer paddedPeer = heartbeatDue ? selectPaddedPeer(nowNanos) : null;
+    Peer paddedPeer = selectPaddedPeer(nowNanos, heartbeatDue);
     List<Integer> newLateIds = new ArrayList<>();
     for (Peer peer : peers.getWatchedPeers()) {
       PeerLatency latency = peer.getLatency();
@@ -185,17 +195,11 @@ final class LatencyMonitor {
       // Without a link, the probe waits for one, which counts as delay.
       boolean padded = peer.equals(paddedPeer);
       if (!latency.isAwaitingReply()
-          && (padded || nowNanos - peer.probing.sentNanos >= minIntervalNanos)
-          && (peers.getProbeSchedule().isProbeDue(peer)
-              || latency.getLateness() != Lateness.NONE)) {
-        latency.startProbe(nowNanos);
-        peer.probing.sentNanos = nowNanos;
-        peer.probing.paddedId = padded ? latency.getUnansweredProbeId() : 0;
-        sendProbe(
-            peer,
-            latency.getUnansweredProbeId(),
-            /* reply= */ false,
-            padded ? PERIODIC_PADDING_BYTES : 0);
+          && (padded
+              || (nowNanos - peer.probing.sentNanos >= minIntervalNanos
+                  && (peers.getProbeSchedule().isProbeDue(peer)
+                      || latency.getLateness() != Lateness.NONE)))) {
+        startProbe(peer, padded, nowNanos);
       }
     }
     lateServerIds = newLateIds;
@@ -205,12 +209,54 @@ final class LatencyMonitor {
     }
   }
 
-  /** Takes the peers in turn, so the cost does not grow with their number. */
-  private @Nullable Peer selectPaddedPeer(long nowNanos) {
-    if (nowNanos < nextPaddingNanos || peers.getWatchedPeers().isEmpty()) {
+  private void startProbe(Peer peer, boolean padded, long nowNanos) {
+    peer.getLatency().startProbe(nowNanos);
+    long id = peer.getLatency().getUnansweredProbeId();
+    peer.probing.sentNanos = nowNanos;
+    peer.probing.paddedId = padded ? id : 0;
+    sendProbe(peer, id, /* reply= */ false, padded ? PERIODIC_PADDING_BYTES : 0);
+  }
+
+  /**
+   * Without a spare server, a verdict needs all of {@code slow-peer-timeout}. An idle link that
+   * loses packets is seldom overdue, so it gets as many as a busy one until that is decided.
+   */
+  private void scheduleSample(Peer peer) {
+    PeerLatency latency = peer.getLatency();
+    if (latency.getLateness() == Lateness.NONE
+        || latency.getLateness() == Lateness.LASTING
+        || latency.getCause() != Cause.NETWORK
+        || peers.hasSpareServer()) {
+      return;
+    }
+    long nextId = latency.getNextProbeId();
+    loop.schedule(
+        Math.max(MIN_SAMPLE_INTERVAL_NANOS, minIntervalNanos),
+        () -> {
+          if (latency.getNextProbeId() == nextId && peer.isConnected()) {
+            startProbe(peer, /* padded= */ false, loop.getNanoTime());
+          }
+        });
+  }
+
+  /**
+   * Takes the peers in turn, so the cost does not grow with their number. On a slow uplink, the
+   * padding delays the messages to all of them, so a notice precedes it by one tick.
+   */
+  private @Nullable Peer selectPaddedPeer(long nowNanos, boolean heartbeatDue) {
+    if (peers.getWatchedPeers().isEmpty()
+        || !(paddingAnnounced || (heartbeatDue && nowNanos >= nextPaddingNanos))) {
       return null;
     }
-    nextPaddingNanos = nowNanos + MIN_PADDING_INTERVAL_NANOS - settings.getDetectorTickNanos();
+    if (!paddingAnnounced) {
+      nextPaddingNanos = nowNanos + MIN_PADDING_INTERVAL_NANOS - settings.getDetectorTickNanos();
+      if (2 * paddingDelayNanos >= settings.minSuspensionTimeoutNanos()) {
+        paddingAnnounced = true;
+        peers.getSilenceMonitor().announcePause(paddingDelayNanos);
+        return null;
+      }
+    }
+    paddingAnnounced = false;
     List<Peer> watched = List.copyOf(peers.getWatchedPeers());
     paddedPeerIndex = (paddedPeerIndex + 1) % watched.size();
     return watched.get(paddedPeerIndex);

@@ -102,9 +102,14 @@ public final class SilenceMonitor {
   void announceExpectedPause() {
     long pauseNanos = loop.getExpectedPauseNanos();
     if (pauseNanos > 0) {
-      for (Peer peer : peers.getWatchedPeers()) {
-        peer.send(new PauseNotice(pauseNanos));
-      }
+      announcePause(pauseNanos);
+    }
+  }
+
+  /** Tells the peers that this server may be about to send nothing for {@code pauseNanos}. */
+  void announcePause(long pauseNanos) {
+    for (Peer peer : peers.getWatchedPeers()) {
+      peer.send(new PauseNotice(pauseNanos));
     }
   }
 

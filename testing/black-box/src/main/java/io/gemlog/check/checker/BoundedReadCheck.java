@@ -1,5 +1,6 @@
 package io.gemlog.check.checker;
 
+import io.gemlog.check.checker.EntryAssignment.AppliedAppend;
 import io.gemlog.check.history.ObservedEntry;
 import io.gemlog.check.history.Operation;
 import io.gemlog.check.history.Outcome;
@@ -18,9 +19,30 @@ record BoundedReadCheck(LogHistory log, EntryAssignment assignment) {
             checkRead(read, first, last, entries);
         case Outcome.Entries(List<ObservedEntry> entries) ->
             checkRead(read, 1, Long.MAX_VALUE, entries);
+        case Outcome.Trimmed(long first) when !mayEndAmongTrimmedEntries(read, first) ->
+            log.addViolation(Promise.READ_RANGE, "no trimmed entry matters to %s", read);
         default -> {}
       }
     }
+  }
+
+  /** {@link RemovalCheck} checks {@code first} itself. */
+  private boolean mayEndAmongTrimmedEntries(Operation read, long first) {
+    if (!(read.request() instanceof Request.ReadBounded(ReadRange range, _))
+        || !range.hasTimeBound()
+        || range.fromEntryNumber() >= first) {
+      return false;
+    }
+    ObservedEntry entry = assignment.findObservedEntry(first);
+    AppliedAppend append = assignment.findByEntryNumber(first);
+    boolean retainsEarlierEntry =
+        entry != null
+            && entry.timestampMillis() < range.untilMillis()
+            && append != null
+            && append.operation().outcome() instanceof Outcome.Acknowledged
+            && append.operation().endNanos() < read.startNanos();
+    return range.beforeEntryNumber() < first
+        || (range.untilMillis() != ReadRange.ALL.untilMillis() && !retainsEarlierEntry);
   }
 
   private void checkRead(Operation read, long first, long last, List<ObservedEntry> entries) {

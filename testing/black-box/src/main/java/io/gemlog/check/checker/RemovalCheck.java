@@ -2,6 +2,7 @@ package io.gemlog.check.checker;
 
 import io.gemlog.check.checker.UnknownDeletes.Removal;
 import io.gemlog.check.history.Operation;
+import io.gemlog.check.history.Outcome;
 import io.gemlog.check.history.Outcome.Acknowledged;
 import io.gemlog.check.history.Outcome.Conflict;
 import io.gemlog.check.history.Outcome.Slice;
@@ -41,6 +42,12 @@ final class RemovalCheck {
     log.operations().forEach(this::checkCondition);
     log.forEachSlice(this::addState);
     log.forEachSlice(this::checkExistence);
+    for (Operation read : log.operations()) {
+      if (read.outcome() instanceof Outcome.Trimmed(long first)) {
+        firstEntryNumber.addUpperBound(read.startNanos(), first, read);
+        addFirstEntryNumber(first, read.endNanos(), read);
+      }
+    }
     for (SubscriptionTrace subscription : log.subscriptions()) {
       if (subscription.ending() instanceof SubscriptionTrace.Trimmed trimmed) {
         addFirstEntryNumber(trimmed.firstEntryNumber(), trimmed.timeNanos(), trimmed);

@@ -33,6 +33,9 @@ public sealed interface Outcome {
   /** The result of an HTTP read that ends before the last entry of a log that was never trimmed. */
   record Entries(List<ObservedEntry> entries) implements Outcome {}
 
+  /** A read by time may end among the entries before {@code firstEntryNumber}. */
+  record Trimmed(long firstEntryNumber) implements Outcome {}
+
   /** The state of a log and the value of its property, or {@link #ABSENT}. */
   record Property(boolean exists, long firstEntryNumber, long lastEntryNumber, long value)
       implements Outcome {

@@ -56,10 +56,8 @@ final class JavaTransport {
               .thenApply(JavaTransport::convertSlice)
               .exceptionally(
                   failure ->
-                      range.hasTimeBound()
-                              && failure.getCause() instanceof TrimmedException trim
-                              && trim.getFirstEntryNumber() > 1
-                          ? new Outcome.Rejected(trim.toString())
+                      failure.getCause() instanceof TrimmedException trim
+                          ? new Outcome.Trimmed(trim.getFirstEntryNumber())
                           : convertFailure(failure));
       case Request.ListLogs() -> convertResult(client.list(log), Outcome.Names::new);
     };

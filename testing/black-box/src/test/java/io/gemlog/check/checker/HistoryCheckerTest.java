@@ -210,6 +210,28 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsReadByTimeThatNeedlesslyReportsATrim() {
+    var retained = new Slice(true, 2, 2, List.of(new ObservedEntry(2, 20, 2)));
+    history.addAppend(1, 1).addAppend(2, 2);
+    history.addOperation(new Request.Trim(2), new Acknowledged(3, 2));
+    history.addOperation(
+        new Request.ReadBounded(ReadRange.ALL.withUntil(20), 5), new Outcome.Trimmed(2));
+    assertThat(history.checkWithFinalRead(retained)).isEmpty();
+
+    history.addOperation(
+        new Request.ReadBounded(ReadRange.ALL.withUntil(21), 5), new Outcome.Trimmed(2));
+    assertThat(history.checkWithFinalRead(retained)).containsExactly(Promise.READ_RANGE);
+  }
+
+  @Test
+  void detectsReadByTimeThatReportsATrimOfAnUntrimmedLog() {
+    history.addAppend(1, 1).addAppend(2, 2);
+    history.addOperation(
+        new Request.ReadBounded(ReadRange.ALL.withUntil(0), 5), new Outcome.Trimmed(2));
+    assertThat(history.checkWithFinalValues(1, 2)).contains(Promise.REMOVAL);
+  }
+
+  @Test
   void detectsReadThatOmitsEntries() {
     history.addAppend(1, 1).addRead(new Slice(true, 1, 1, List.of()));
     assertThat(history.checkWithFinalValues(1)).containsExactly(Promise.READ_RANGE);

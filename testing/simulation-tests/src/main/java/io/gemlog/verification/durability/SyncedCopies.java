@@ -53,10 +53,10 @@ final class SyncedCopies {
     final Copies current = new Copies(new TreeSet<>(), new HashSet<>());
 
     /**
-     * Whether each receiver got it only in the stream of another shard. Both halves of a split
-     * inherit the uncommitted records, and the other half's witness need not keep this one.
+     * The witnesses that were sent it in the stream of its own shard. A disk also syncs it for
+     * another partition, or for the other half of a split.
      */
-    final Map<SimulatedMachine, Boolean> isForeignByReceiver = new HashMap<>();
+    final Set<Witness> recipients = new HashSet<>();
 
     @Nullable Copies atResult;
 
@@ -67,11 +67,13 @@ final class SyncedCopies {
 
   private record Request(SimulatedMachine client, long requestId) {}
 
+  private final SimulatedCluster cluster;
   private final ClusterView view;
   private final Map<Long, SentAppend> appendsByTag = new HashMap<>();
   private final Map<Request, SentAppend> appendsByRequest = new HashMap<>();
 
   SyncedCopies(SimulatedNetwork network, SimulatedCluster cluster) {
+    this.cluster = cluster;
     this.view = cluster.getMonitor().getView();
     network.addObserver(this::onSend);
     for (ClusterNode server : cluster.getServers()) {
@@ -89,14 +91,18 @@ final class SyncedCopies {
       SentAppend append = appendsByTag.get(tag);
       if (append != null) {
         append.current.serverIds.add(server.getId());
-        if (append.isForeignByReceiver.getOrDefault(server.getMachine(), false)) {
-          continue;
-        }
-        view.getShard(append.name).witnesses().stream()
-            .filter(witness -> Partitions.isSameServer(witness.member().serverId(), server.getId()))
+        selectWitnesses(append, server.getMachine())
+            .filter(append.recipients::contains)
             .forEach(append.current.witnesses::add);
       }
     }
+  }
+
+  /** Returns the current witnesses of the append's shard that run on {@code machine}. */
+  private Stream<Witness> selectWitnesses(SentAppend append, SimulatedMachine machine) {
+    return view.getShard(append.name).witnesses().stream()
+        .filter(
+            witness -> cluster.getServer(witness.member().serverId()).getMachine().equals(machine));
   }
 
   private void onSend(SimulatedMachine source, SimulatedMachine target, Message message) {
@@ -109,12 +115,12 @@ final class SyncedCopies {
             appendsByTag.computeIfAbsent(tag, _ -> new SentAppend(write.name())));
       }
     } else if (message instanceof Replicate replicate
-        && replicate.record().change() instanceof LogChange.Append change) {
-      boolean isForeign = view.getShardMap().getShard(change.name()) != replicate.shard();
+        && replicate.record().change() instanceof LogChange.Append change
+        && view.getShardMap().getShard(change.name()) == replicate.shard()) {
       for (long tag : Append.findTags(change.entries().encoded())) {
         SentAppend append = appendsByTag.get(tag);
         if (append != null) {
-          append.isForeignByReceiver.merge(target, isForeign, Boolean::logicalAnd);
+          selectWitnesses(append, target).forEach(append.recipients::add);
         }
       }
     } else if (message instanceof WriteResult result) {

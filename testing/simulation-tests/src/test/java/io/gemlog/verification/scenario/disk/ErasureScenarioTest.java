@@ -126,6 +126,24 @@ final class ErasureScenarioTest extends ShardScenario {
   }
 
   @Test
+  void suspensionAppointsNoDecommissionedWitness() {
+    ClusterNode spare = listSpareServers().getFirst();
+    runFor(ofSeconds(15)); // Lowers the threshold of a suspension.
+    messages.select(Propose.class).drop();
+    Runnable unfreezeViews = freezeViews();
+    awaitResult(cluster.getAdmin().decommission(spare.getId()));
+    powerOff(backup2);
+    var append = client.append(SECRET_LOG, encode(SECRET));
+
+    assertPending(append);
+    assertThat(getConfiguration().witnesses()).isEmpty();
+    unfreezeViews.run();
+    messages.stopDropping();
+    assertThat(awaitResult(append).copyCount()).isEqualTo(2);
+    assertThat(holdsSecret(spare)).isFalse();
+  }
+
+  @Test
   void controllersRefuseAWitnessThatWasDecommissionedAfterItsProposal() {
     disableSuspensions();
     ClusterNode spare = listSpareServers().getFirst();

@@ -41,6 +41,21 @@ final class MisjudgedServerScenarioTest extends TimedLoadScenario {
 
   @Test
   @ExpectedToFail(
+      value = "retransmissions on several links look like one server's silence",
+      withExceptions = AssertionError.class)
+  void lossOnAllLinksSuspendsNobody() {
+    for (int percent = 5; percent < 10; percent++) {
+      TimedLoadScenario scenario =
+          percent == 5 ? this : new TimedLoadScenario(6, 24, Settings.DEFAULTS);
+      scenario.setPacketLossOfAllServers(percent / 100.0);
+      scenario.runFor(ofSeconds(2));
+
+      assertThat(scenario.removedServerIds).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "a shard lacks at most one slow member",
       withExceptions = AssertionError.class)
   void secondSlowServerStopsMatteringWithinOneSecond() {

@@ -17,7 +17,6 @@ import io.gemlog.verification.scenario.TimedLoadScenario;
 import io.gemlog.verification.scenario.TimedLoadScenario.Measurement;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,46 +70,47 @@ class NoisyClusterScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {200, 1300})
   void keepsServerBehindADatagramRateLimit(int datagramsPerSecond) {
-    assertNoRemovalUnderRateLimit(datagramsPerSecond, _ -> {});
-  }
-
-  @Test
-  void keepsServerBehindADatagramRateLimitAfterAShortOutage() {
-    assertNoRemovalUnderRateLimit(
-        /* datagramsPerSecond= */ 200, NoisyClusterScenarioTest::stallStreamsOfFirstServer);
-  }
-
-  @Test
-  void keepsPausingServerBehindADatagramRateLimit() {
-    assertNoRemovalUnderRateLimit(
-        /* datagramsPerSecond= */ 200,
-        scenario ->
-            scheduleEveryTwoSeconds(
-                scenario,
-                () -> scenario.cluster.getServer(1).getMachine().stallCpu(ofMillis(150))));
-  }
-
-  @Test
-  void keepsServerWithLateProbesBehindADatagramRateLimit() {
-    assertNoRemovalUnderRateLimit(
-        /* datagramsPerSecond= */ 200,
-        scenario -> scheduleEveryTwoSeconds(scenario, () -> stallStreamsOfFirstServer(scenario)));
-  }
-
-  /** Each of these stalls is a silence, for which a suspension is right. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void suspensionsBehindADatagramRateLimitCostNoCopyAndAreUndone(boolean pausing) {
     TimedLoadScenario scenario = new TimedLoadScenario(6, 12, Settings.DEFAULTS);
-    SimulatedMachine first = scenario.cluster.getServer(1).getMachine();
-    scheduleEveryTwoSeconds(
-        scenario,
-        pausing ? () -> first.stallCpu(ofMillis(150)) : () -> stallStreamsOfFirstServer(scenario));
-    limitDatagramRate(scenario, /* datagramsPerSecond= */ 200);
+    limitDatagramRate(scenario, datagramsPerSecond);
+
+    scenario.runFor(ofSeconds(15));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"short outage", "pauses", "late probes"})
+  void stallsBehindADatagramRateLimitTimeNobodyOut(String fault) {
+    TimedLoadScenario scenario = new TimedLoadScenario(6, 12, Settings.DEFAULTS);
+    scenario.disableSuspensions();
+    startStallsBehindARateLimit(scenario, fault);
+
+    scenario.runFor(ofSeconds(15));
+
+    assertThat(scenario.removedServerIds).isEmpty();
+  }
+
+  /** Each of these stalls is a silence, for which only a suspension is right. */
+  @ParameterizedTest
+  @ValueSource(strings = {"short outage", "pauses", "late probes"})
+  void suspensionsBehindADatagramRateLimitCostNoCopyAndAreUndone(String fault) {
+    TimedLoadScenario scenario = new TimedLoadScenario(6, 12, Settings.DEFAULTS);
+    startStallsBehindARateLimit(scenario, fault);
 
     assertThat(scenario.measureAppends(ofSeconds(15)).getMinCopyCount()).isEqualTo(3);
     assertThat(scenario.removedServerIds).isSubsetOf(1);
+    assertThat(scenario.wasLogged("The slow servers are now")).isFalse();
     assertThat(scenario.cluster.getUnconvergedShards()).isEmpty();
+  }
+
+  private static void startStallsBehindARateLimit(TimedLoadScenario scenario, String fault) {
+    SimulatedMachine first = scenario.cluster.getServer(1).getMachine();
+    switch (fault) {
+      case "short outage" -> stallStreamsOfFirstServer(scenario);
+      case "pauses" -> scheduleEveryTwoSeconds(scenario, () -> first.stallCpu(ofMillis(150)));
+      default -> scheduleEveryTwoSeconds(scenario, () -> stallStreamsOfFirstServer(scenario));
+    }
+    limitDatagramRate(scenario, /* datagramsPerSecond= */ 200);
   }
 
   private static void stallStreamsOfFirstServer(TimedLoadScenario scenario) {
@@ -126,18 +126,6 @@ class NoisyClusterScenarioTest {
           fault.run();
           scheduleEveryTwoSeconds(scenario, fault);
         });
-  }
-
-  private static void assertNoRemovalUnderRateLimit(
-      int datagramsPerSecond, Consumer<TimedLoadScenario> startOtherFault) {
-    TimedLoadScenario scenario = new TimedLoadScenario(6, 12, Settings.DEFAULTS);
-    scenario.disableSuspensions();
-    startOtherFault.accept(scenario);
-    limitDatagramRate(scenario, datagramsPerSecond);
-
-    scenario.runFor(ofSeconds(15));
-
-    assertThat(scenario.removedServerIds).isEmpty();
   }
 
   private static void limitDatagramRate(TimedLoadScenario scenario, int datagramsPerSecond) {

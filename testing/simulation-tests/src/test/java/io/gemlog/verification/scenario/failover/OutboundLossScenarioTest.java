@@ -50,7 +50,7 @@ class OutboundLossScenarioTest extends ClusterScenario {
   }
 
   private void assertLossyServerIsRemoved() {
-    runFor(ofSeconds(30));
+    runFor(ofSeconds(15));
 
     assertThat(cluster.getMonitor().getShards())
         .allMatch(shard -> shard.findMember(lossy.getId()) == null);

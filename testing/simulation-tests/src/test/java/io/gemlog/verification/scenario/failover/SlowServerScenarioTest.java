@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.gemlog.protocol.cluster.ClusterStatus.ControllerRole;
 import io.gemlog.protocol.cluster.ClusterStatus.ServerStatus;
 import io.gemlog.protocol.cluster.SlowServer.Cause;
+import io.gemlog.protocol.message.ControlMessage.SlowServers;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
@@ -82,7 +83,8 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"disk delay", "disk stall", "quota", "delay", "loss", "bandwidth"})
+  @ValueSource(
+      strings = {"disk delay", "disk stall", "quota", "delay", "loss", "10 kB/s", "40 kB/s"})
   void slownessStopsMatteringWithinOneSecond(String fault) {
     switch (fault) {
       case "disk delay" -> faulty.getDisk().setLatency(Delay.ofMillis(80, 81));
@@ -91,16 +93,16 @@ class SlowServerScenarioTest extends TimedLoadScenario {
       case "delay" -> setExtraDelay(faulty, ofMillis(50));
       case "loss" ->
           forEachLink(faulty, (source, target) -> network.setPacketLoss(source, target, 0.15));
-      default -> network.limitBandwidth(faulty, /* bytesPerSecond= */ 10_000);
+      case "10 kB/s" -> network.limitBandwidth(faulty, /* bytesPerSecond= */ 10_000);
+      default -> network.limitBandwidth(faulty, /* bytesPerSecond= */ 40_000);
     }
 
     assertExcludedAfterOneSecond();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {30_000, 40_000})
-  void bandwidthThatBarelySufficesCostsNoCopyAndNoOtherServer(int bytesPerSecond) {
-    network.limitBandwidth(faulty, bytesPerSecond);
+  @Test
+  void bandwidthThatBarelySufficesCostsNoCopyAndNoOtherServer() {
+    network.limitBandwidth(faulty, /* bytesPerSecond= */ 30_000);
 
     assertThat(measureAppends(ofSeconds(1)).getMinCopyCount()).isEqualTo(3);
     Measurement later = measureAppends(ofSeconds(2));
@@ -109,15 +111,18 @@ class SlowServerScenarioTest extends TimedLoadScenario {
     assertThat(removedServerIds).containsExactly(FAULTY_ID);
   }
 
-  /** The p99 rises by 56% to 70%, depending on the seed, against a limit of 25%. */
+  /** The p99 rises by 30% to 65% while it is a backup, against a limit of 25%. */
   @Test
   @ExpectedToFail(
       value = "the server stays a backup, and its heartbeats and probes delay its acknowledgments",
       withExceptions = AssertionError.class)
   void lowBandwidthStopsMatteringWithinOneSecond() {
-    network.limitBandwidth(faulty, /* bytesPerSecond= */ 30_000);
+    network.limitBandwidth(faulty, /* bytesPerSecond= */ 25_000);
 
     assertExcludedAfterOneSecond();
+    for (int count = 0; count < 10; count++) {
+      assertOnlyFaultyServerIsExcluded(measureAppends(ofSeconds(2)));
+    }
   }
 
   @Test
@@ -184,10 +189,23 @@ class SlowServerScenarioTest extends TimedLoadScenario {
     assertThat(removedServerIds).isSubsetOf(FAULTY_ID);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a peer that is overdue for an eleventh of the time accumulates no overdue time",
+      withExceptions = AssertionError.class)
+  void lossOfOnePercentStopsMattering() {
+    losePacketsWithFastRetransmit(0.01);
+
+    assertExcluded();
+    assertOnlyFaultyServerIsExcluded(measureAppends(ofSeconds(10)));
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.005})
   void removesNobodyWhenAllServersLoseHeartbeats(double retransmissionProbability) {
-    disableSuspensions();
+    if (retransmissionProbability > 0) {
+      disableSuspensions(); // A retransmission is a silence. The next test has suspensions.
+    }
     setPacketLossOfAllServers(retransmissionProbability);
     network.setDatagramFaults(/* newLossProbability= */ 0.05, /* newDuplicationProbability= */ 0);
 
@@ -232,10 +250,12 @@ class SlowServerScenarioTest extends TimedLoadScenario {
 
   @Test
   void serverThatRelapsesAsAPrimaryRemainsABackup() {
-    disableSuspensions();
     network.limitBandwidth(faulty, /* bytesPerSecond= */ 60_000);
-    for (int removalCount = 0; removalCount < 2; removalCount++) {
-      waitUntil(() -> removedServerIds.contains(FAULTY_ID));
+    for (int verdictCount = 0; verdictCount < 2; verdictCount++) {
+      var verdicts = messages.select(SlowServers.class).where(sent -> !sent.servers().isEmpty());
+      waitUntil(verdicts::wasSent);
+      runFor(ofSeconds(1));
+      assertThat(removedServerIds).containsExactly(FAULTY_ID);
       waitUntil(() -> cluster.getUnconvergedShards().isEmpty());
       removedServerIds.clear();
     }

@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A third of a large cluster stops at once. See journal/zone-loss.md. */
 final class ZoneLossScenarioTest extends ClusterScenario {
@@ -100,9 +102,12 @@ final class ZoneLossScenarioTest extends ClusterScenario {
     assertThat(ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(ofSeconds(2));
   }
 
-  @Test
-  void delaysOfSingleHostsDoNotExtendTheTimeoutOfAZone() {
-    disableSuspensions();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void delaysOfSingleHostsDoNotExtendTheTimeoutOfAZone(boolean suspends) {
+    if (!suspends) {
+      disableSuspensions();
+    }
     for (ClusterNode server : cluster.getServers()) {
       server.getMachine().stallCpu(ofMillis(380));
     }

@@ -45,7 +45,7 @@ final class ListingScenarioTest extends ClusterScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, SessionMessage.PROTOCOL_VERSION})
+  @ValueSource(ints = {2, 3, SessionMessage.PROTOCOL_VERSION})
   void pagesHoldAllNamesInOrder(int protocolVersion) {
     Caller caller = createCaller(cluster.getServerAddresses());
     caller.machine().setMaxProtocolVersion(protocolVersion);

@@ -10,6 +10,8 @@ import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.MessageScript;
 import io.gemlog.verification.scenario.ShardScenario;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Published failures in which a delayed or unanswered proposal added a member. */
 final class JoinScenarioTest extends ShardScenario {
@@ -18,9 +20,12 @@ final class JoinScenarioTest extends ShardScenario {
   }
 
   /** KIP-497, RocketMQ #5663: a primary ignores a joiner whose join has committed unnoticed. */
-  @Test
-  void primaryWaitsForJoinerWhileOutcomeIsUnknown() {
-    disableSuspensions();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void primaryWaitsForJoinerWhileOutcomeIsUnknown(boolean suspends) {
+    if (!suspends) {
+      disableSuspensions();
+    }
     var join = holdJoinOfBackup2();
     Runnable unfreezeViews = freezeViews();
     join.stopDropping();
@@ -30,7 +35,9 @@ final class JoinScenarioTest extends ShardScenario {
 
     powerOff(primary);
     unfreezeViews.run();
-    failOver(backup2);
+    if (!suspends) {
+      failOver(backup2); // Otherwise the leader selects the successor.
+    }
 
     assertEntryNumber(append.future(), 2);
     assertEntries("a", "n");

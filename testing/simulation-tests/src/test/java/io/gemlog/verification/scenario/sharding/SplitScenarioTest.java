@@ -138,7 +138,6 @@ final class SplitScenarioTest extends SplitScenario {
 
   @Test
   void aClientThatLearnsOfTheSplitBeforeThePrimaryKeepsItsOrder() {
-    disableSuspensions();
     var updates =
         messages
             .select(ViewUpdate.class)
