@@ -10,12 +10,13 @@ The best rate never decays. If it is out of date, as after a change to larger en
 
 ## What failed
 
-The first version failed two scenarios, since a rate that a client has seen is only a lower bound of the capacity:
+The first version failed three tests, since a rate that a client has seen is only a lower bound of the capacity:
 
-| Scenario | Why | Further condition |
+| Test | Why | Further condition |
 |---|---|---|
 | `ManyClientsScenarioTest.backlogOfAStallOfAllServersIsNotRejected` | A light client has never had more than a few results a second | At least 64 results a second |
 | `DistantClientScenarioTest.idleClusterAcceptsFourMegabytesPerRoundTrip` | The windows of a long link were still opening | No new best rate for a second |
+| `LoadShedderRoundTripTest.risingRateAfterALongerRoundTripIsNotRejected` | For a round trip after a rise, the results are those of the earlier rate | The latency has risen in three intervals in a row |
 
 The decision takes about 1.25 s, so above about nine times the capacity some accepted requests still cannot complete. A write that has not been sent is then rejected, without effect.
 

@@ -51,6 +51,7 @@ final class LoadShedder {
   private static final double MIN_TOTAL_GROWTH = 1.25;
   private static final double DECAY_FACTOR = 0.75;
   private static final double MAX_TARGET_TIMEOUT_SHARE = 0.5;
+  private static final int MIN_RISING_INTERVALS = 3;
   private static final int MIN_LIMIT_COUNT = 2;
   private static final int MIN_QUEUE_COUNT = 8;
   private static final int UNLIMITED = Integer.MAX_VALUE;
@@ -117,6 +118,11 @@ final class LoadShedder {
   private long latencySumNanos;
 
   private int saturatedIntervals;
+
+  /** The consecutive intervals whose mean latency rose by over half of their length. */
+  private int risingIntervals;
+
+  private long previousLatencyNanos;
 
   // For how long the intervals have been late, and saturated without a change of a primary.
   private long lateNanos;
@@ -287,6 +293,9 @@ final class LoadShedder {
                 MAX_LATENCY_TIMEOUT_SHARE * timeoutNanos);
     long countedNanos = Math.min(elapsedNanos, MAX_COUNTED_INTERVAL_NANOS);
     saturatedIntervals = saturated ? saturatedIntervals + 1 : 0;
+    risingIntervals =
+        meanLatencyNanos - previousLatencyNanos > elapsedNanos / 2 ? risingIntervals + 1 : 0;
+    previousLatencyNanos = meanLatencyNanos;
     saturationStartCount = saturated ? saturationStartCount : group.requestCount;
     // The first late interval may be the end of an outage.
     lateNanos = late ? Math.max(1, lateNanos == 0 ? 0 : lateNanos + countedNanos) : 0;
@@ -310,8 +319,11 @@ final class LoadShedder {
                     saturationPeakCount * MIN_PEAK_GROWTH, saturationStartCount * MIN_TOTAL_GROWTH);
     // The backlog began an interval before it saturated one.
     long durationNanos = stableNanos + intervalNanos;
+    // On a long link, the results are at first those of the earlier rate, with a constant latency.
     boolean exceedsCapacity =
-        group.exceedsCapacity(requestCount, MAX_DURATION_TIMEOUT_SHARE * timeoutNanos, nowNanos);
+        risingIntervals >= MIN_RISING_INTERVALS
+            && group.exceedsCapacity(
+                requestCount, MAX_DURATION_TIMEOUT_SHARE * timeoutNanos, nowNanos);
     return (stableNanos >= DECISION_NANOS && (rejectedInInterval || (growing && exceedsCapacity)))
         || (growing
             && lateNanos >= DECISION_NANOS
