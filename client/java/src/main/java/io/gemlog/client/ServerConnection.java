@@ -398,7 +398,7 @@ final class ServerConnection implements PrefetchingHandler {
     }
     silentTicks++;
     inputWindow.handleTick();
-    boolean used = followed || requestCount > 0 || subscriptionCount > 0;
+    boolean used = followed || subscriptionCount > 0 || hasRequests();
     idleTicks = used ? 0 : idleTicks + 1;
     long queuedBytes = socket.getQueuedBytes();
     if (queuedBytes > pool.maxQueuedBytes) {
@@ -429,7 +429,12 @@ final class ServerConnection implements PrefetchingHandler {
   }
 
   private boolean awaitsResponse() {
-    return requestCount > 0 || getQueuedBytes() > 0;
+    return hasRequests() || getQueuedBytes() > 0;
+  }
+
+  /** The attempts that have filled the window may have timed out, while others wait behind it. */
+  private boolean hasRequests() {
+    return requestCount > 0 || writeScheduler.hasTurns();
   }
 
   /**

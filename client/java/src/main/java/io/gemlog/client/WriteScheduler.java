@@ -73,6 +73,10 @@ final class WriteScheduler {
     turn.queue().takeTurn(turn, MAX_WRITES_PER_TURN);
   }
 
+  boolean hasTurns() {
+    return !turns.isEmpty();
+  }
+
   boolean hasCapacity() {
     return !isSocketFull() && connection.inputWindow.hasCapacity();
   }
