@@ -264,6 +264,18 @@ test("writes of all kinds take effect in call order", async () => {
   expect(await readTexts(client, "order-deleted")).toEqual(["new"]);
 });
 
+test("a trim or delete of a fork's source follows the fork", async () => {
+  await client.append("renamed", ["a", "b"]);
+  await Promise.all([
+    client.fork("renamed", "before-trim"),
+    client.trim("renamed", 2),
+    client.fork("renamed", "before-delete"),
+    client.delete("renamed"),
+  ]);
+  expect(await readTexts(client, "before-trim")).toEqual(["a", "b"]);
+  expect(await readTexts(client, "before-delete")).toEqual(["b"]);
+});
+
 test("a write whose date the shard refuses is dated again", async () => {
   const { client: writer, proxy } = await openProxiedClient(url);
   proxy.clockLeadMillis = 86_400_000;

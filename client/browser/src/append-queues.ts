@@ -20,6 +20,9 @@ export class AppendQueues {
   /** Least recently used first. */
   private readonly idleTargets = new Set<string>();
 
+  /** Resolves when the incomplete forks of a source have ended. */
+  private readonly forksBySource = new Map<string, Promise<unknown>>();
+
   private readonly sender: WriteSender;
 
   constructor(private readonly requester: Requester) {
@@ -48,7 +51,7 @@ export class AppendQueues {
     log: string,
     request: HttpRequest,
     signal: AbortSignal,
-    prerequisite = Promise.resolve(),
+    prerequisite: Promise<unknown> = Promise.resolve(),
   ): Promise<HttpResponse> {
     return this.getQueue(log).addTask(async () => {
       await raceAbort(prerequisite, signal);
@@ -59,9 +62,42 @@ export class AppendQueues {
     }, signal);
   }
 
-  /** Resolves when the incomplete writes to `log` have ended. */
-  awaitWrites(log: string, signal: AbortSignal): Promise<void> {
-    return this.getQueue(log).addTask(() => Promise.resolve(), signal);
+  /** Sends a fork after the earlier writes to both of its logs. */
+  queueFork(
+    source: string,
+    target: string,
+    request: HttpRequest,
+    signal: AbortSignal,
+  ): Promise<HttpResponse> {
+    const sourceWrites = this.getQueue(source).addTask(
+      () => Promise.resolve(),
+      signal,
+    );
+    const fork = this.queueWrite(
+      target,
+      request,
+      signal,
+      sourceWrites.catch(() => {}),
+    );
+    const forks = Promise.allSettled([
+      this.forksBySource.get(source),
+      fork,
+    ]).then(() => {
+      if (this.forksBySource.get(source) === forks) {
+        this.forksBySource.delete(source);
+      }
+    });
+    this.forksBySource.set(source, forks);
+    return fork;
+  }
+
+  /** Sends a trim or a delete, which also follows the earlier forks of `log`. */
+  queueRemoval(
+    log: string,
+    request: HttpRequest,
+    signal: AbortSignal,
+  ): Promise<HttpResponse> {
+    return this.queueWrite(log, request, signal, this.forksBySource.get(log));
   }
 
   private markIdle(target: string): void {

@@ -320,13 +320,13 @@ export class GemlogClient {
       beforeEntryNumber,
       options?.createdAfter,
     );
-    checkSuccess(await this.queueWrite(log, request, options));
+    checkSuccess(await this.queueRemoval(log, request, options));
   }
 
   /** Removes the log, if it exists. A repeated attempt never removes a later log of that name. */
   async delete(log: string, options?: RequestOptions): Promise<void> {
     checkOptions("delete", options, REQUEST_OPTIONS);
-    const response = await this.queueWrite(
+    const response = await this.queueRemoval(
       log,
       {
         method: "DELETE",
@@ -368,13 +368,7 @@ export class GemlogClient {
       options,
     );
     const response = await this.requests.runOperation(
-      (signal) =>
-        this.appendQueues.queueWrite(
-          target,
-          request,
-          signal,
-          this.appendQueues.awaitWrites(source, signal).catch(() => {}),
-        ),
+      (signal) => this.appendQueues.queueFork(source, target, request, signal),
       options?.signal,
     );
     checkSuccess(response);
@@ -497,6 +491,22 @@ export class GemlogClient {
         ),
       options?.signal,
       request.body?.length,
+    );
+  }
+
+  private queueRemoval(
+    log: string,
+    request: HttpRequest,
+    options?: RequestOptions,
+  ): Promise<HttpResponse> {
+    return this.requests.runOperation(
+      (signal) =>
+        this.appendQueues.queueRemoval(
+          log,
+          addWriterEpoch(request, options),
+          signal,
+        ),
+      options?.signal,
     );
   }
 

@@ -13,7 +13,7 @@ final class Barrier extends Request {
     WRITE,
     /** It may read before it writes, so the earlier writes must be complete. */
     READ_WRITE,
-    /** It only reads, so it awaits the earlier writes, and holds no later one. */
+    /** It only reads, so it awaits the earlier writes, and holds a later trim or delete. */
     READ
   }
 

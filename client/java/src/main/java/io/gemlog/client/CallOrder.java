@@ -2,6 +2,7 @@ package io.gemlog.client;
 
 import io.gemlog.protocol.LogName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the writes to a log while an earlier call with several steps is incomplete, so that they
- * cannot overtake its later steps. A call waits only for earlier calls, so none waits for itself.
- * Owned by the loop. See journal/multi-step-call-order.md.
+ * cannot overtake its later steps. A call that only reads the log holds those from the first trim
+ * or delete on. A call waits only for earlier calls, so none waits for itself. Owned by the loop.
+ * See journal/multi-step-call-order.md.
  */
 final class CallOrder {
   /** The barrier of a running call, and the writes and barriers that follow it. */
@@ -21,6 +23,7 @@ final class CallOrder {
   private final Inbox inbox;
   private final Router router;
   private final Map<LogName, BlockedLog> blockedLogs = new LinkedHashMap<>();
+  private final Map<LogName, List<Barrier>> readersByLog = new HashMap<>();
 
   CallOrder(Inbox inbox, Router router) {
     this.inbox = inbox;
@@ -32,14 +35,29 @@ final class CallOrder {
     BlockedLog blocked = null;
     if (request instanceof Barrier barrier) {
       blocked = blockedLogs.get(barrier.name);
-    } else if (!blockedLogs.isEmpty() && request instanceof WriteRequest write && !write.isStep) {
-      blocked = blockedLogs.get(write.getName());
+    } else if (request instanceof WriteRequest write && !write.isStep) {
+      Barrier reader = findReader(write);
+      if (reader != null) {
+        blockedLogs.putIfAbsent(reader.name, new BlockedLog(reader, new RequestList<>()));
+      }
+      blocked = blockedLogs.isEmpty() ? null : blockedLogs.get(write.getName());
     }
     if (blocked != null) {
       blocked.held().addLast(request);
     } else {
       startRequest(request, /* held= */ null);
     }
+  }
+
+  /** Returns a running call whose entries {@code request} may remove, or null. */
+  private @Nullable Barrier findReader(Request request) {
+    if (readersByLog.isEmpty()
+        || !(request instanceof WriteRequest write)
+        || !write.removesEntries()) {
+      return null;
+    }
+    List<Barrier> readers = readersByLog.get(write.getName());
+    return readers == null ? null : readers.get(0);
   }
 
   /** Returns whether {@code request} now blocks its log, and with it the requests {@code held}. */
@@ -52,6 +70,8 @@ final class CallOrder {
     if (blocks) {
       blockedLogs.put(
           barrier.name, new BlockedLog(barrier, held == null ? new RequestList<>() : held));
+    } else {
+      readersByLog.computeIfAbsent(barrier.name, name -> new ArrayList<>()).add(barrier);
     }
     List<CompletableFuture<?>> earlier = new ArrayList<>();
     if (barrier.access != Barrier.Access.WRITE) {
@@ -68,11 +88,20 @@ final class CallOrder {
 
   /** Starts what {@code barrier} holds, up to the next call that blocks the log. */
   void removeBarrier(Barrier barrier) {
+    List<Barrier> readers = readersByLog.get(barrier.name);
+    if (readers != null && readers.remove(barrier) && readers.isEmpty()) {
+      readersByLog.remove(barrier.name);
+    }
     BlockedLog blocked = blockedLogs.get(barrier.name);
     if (blocked == null || !blocked.barrier().equals(barrier)) {
       return;
     }
     for (Request next; (next = blocked.held().getFirst()) != null; ) {
+      Barrier reader = findReader(next);
+      if (reader != null) {
+        blockedLogs.put(barrier.name, new BlockedLog(reader, blocked.held()));
+        return;
+      }
       next.withdraw();
       if (startRequest(next, blocked.held())) {
         return;

@@ -145,6 +145,10 @@ final class WriteRequest extends Request {
     return name;
   }
 
+  boolean removesEntries() {
+    return operation instanceof WriteOperation.Delete || operation instanceof WriteOperation.Trim;
+  }
+
   boolean mayFreeProperties() {
     return operation instanceof WriteOperation.Delete
         || (operation instanceof WriteOperation.Append append

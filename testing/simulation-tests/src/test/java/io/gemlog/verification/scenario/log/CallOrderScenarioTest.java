@@ -39,6 +39,27 @@ final class CallOrderScenarioTest extends ShardScenario {
   }
 
   @Test
+  void deletesSourceAfterItsForks() {
+    var first = client.fork(LOG, "first");
+    var second = client.fork(LOG, "second");
+    var _ = client.delete(LOG);
+    awaitResult(client.append(LOG, encode("new")));
+    awaitResult(first);
+    awaitResult(second);
+    assertThat(readEntries("first")).containsExactly("a");
+    assertThat(readEntries("second")).containsExactly("a");
+    assertThat(readEntries(LOG)).containsExactly("new");
+  }
+
+  @Test
+  void trimsSourceAfterItsFork() {
+    var fork = client.fork(LOG, "copy");
+    awaitResult(client.trim(LOG, 2));
+    awaitResult(fork);
+    assertThat(readEntries("copy")).containsExactly("a");
+  }
+
+  @Test
   void forksAfterEarlierWritesToSource() {
     var writes = messages.select(Write.class).drop();
     var _ = client.append(LOG, encode("b"));
