@@ -29,4 +29,6 @@ The test that kept a server with a loss of 1% was wrong: that server raises the 
 | `SyncedCopies` | A witness as a holder after any sync of its server, a false alarm | [Only one that was sent the record](durability-checks.md) |
 | The simulated `Operator` | Any advice of `accept-loss` for a reopened shard | [Only if no announced commit was left out](registered-server-taken-for-an-old-disk.md) |
 | `gemlog verify` | Any `TrimmedException` of a read by time | A trim must explain its number, and no retained entry may precede the time |
+| The model of a split | One takeover, since two ran out of memory | Two with one write in CI. With two writes and hash compaction, 43,153,946 states pass in 1.8 GB. |
+| An expected failure of `UnfinishedForkScenarioTest` | Any exception | Only the fork's refusal |
 | `ListingScenarioTest` | It skipped protocol version 3 | It has 2, 3 and 4. The simulator had to hide a node's answer in version 3 from the current client. |

@@ -239,7 +239,9 @@ inline process_write(s, w, routed_by_split) {
       process_write(s, w, routed_by_split) \
     }
 
-#if WRITES == 2
+#if WRITES == 1
+#define WRITE_STEPS(s, route) WRITE_STEP(s, 1, route)
+#elif WRITES == 2
 #define WRITE_STEPS(s, route) WRITE_STEP(s, 1, route) WRITE_STEP(s, 2, route)
 #else
 #define WRITE_STEPS(s, route) WRITE_STEP(s, 1, route) WRITE_STEP(s, 2, route) WRITE_STEP(s, 3, route)

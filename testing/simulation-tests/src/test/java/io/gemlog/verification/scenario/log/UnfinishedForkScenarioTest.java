@@ -32,6 +32,7 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,11 +140,16 @@ final class UnfinishedForkScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail("A name never reuses the entry numbers of a discarded copy")
-  void deletedCopyCanBeRepeated() {
+  @ExpectedToFail(
+      value = "a name never reuses the entry numbers of a discarded copy",
+      withExceptions = ConflictException.class)
+  void deletedCopyCanBeRepeated() throws Throwable {
     interruptFork();
     awaitResult(client.delete(FORK));
-    awaitResult(forker.fork(LOG, FORK));
+    Throwable failure = awaitResult(forker.fork(LOG, FORK).handle((_, cause) -> cause));
+    if (failure != null) {
+      throw failure instanceof CompletionException ? failure.getCause() : failure;
+    }
     assertThat(readFork()).containsExactly("a", "b", "c", "d");
   }
 
