@@ -1,6 +1,13 @@
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import {
+  afterAll,
+  beforeAll,
+  describe,
+  expect,
+  onTestFinished,
+  test,
+} from "vitest";
 import { WebSocket } from "ws";
 import { encodeRequest } from "../../client/browser/src/connection.js";
 import { dialServers } from "../../client/browser/src/dial.js";
@@ -100,3 +107,30 @@ test.each([
     expect(await sendMessages([message])).toBe(status);
   },
 );
+
+describe("700 sockets without a request, each within a message of 16 KiB", () => {
+  const sockets: WebSocket[] = [];
+
+  beforeAll(async () => {
+    for (let count = 0; count < 700; count++) {
+      const socket = new WebSocket(`${httpUrl}/v1/socket`);
+      sockets.push(socket);
+      await once(socket, "message");
+      socket.send(new Uint8Array(16 << 10), { fin: false });
+    }
+    await sleep(500);
+  }, TIMEOUT_MILLIS);
+
+  afterAll(() => sockets.forEach((socket) => socket.terminate()));
+
+  // Incomplete HTTP/2 frames and TLS records are not charged either.
+  test.fails(
+    "get at most a quarter of http-buffer-size, like incomplete heads",
+    () => {
+      const openCount = sockets.filter(
+        ({ readyState }) => readyState === WebSocket.OPEN,
+      ).length;
+      expect(openCount * (16 << 10)).toBeLessThanOrEqual(8 << 20);
+    },
+  );
+});
