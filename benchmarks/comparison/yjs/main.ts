@@ -3,7 +3,7 @@
  * [-- BENCH_ARGUMENTS]
  *
  * With `--pause`, the first server is paused for the measured period.
- * Prints one line of JSON, and exits with status 1 if the document of any tab is wrong.
+ * Prints one line of JSON, and exits with status 1 if the document of any tab is wrong or incomplete.
  */
 
 import { execFileSync } from "node:child_process";
@@ -19,10 +19,11 @@ import { CoreAssignment } from "../../../testing/web/core-assignment.ts";
 import { DEPLOYERS, Deployment } from "./deployments.ts";
 import { getClockMillis, LATENCY_NAMES, type Recorder } from "./recorder.ts";
 import { parseSchedule } from "./schedule.ts";
-import type { ContentHashes, WorkerOptions } from "./worker.ts";
+import { countVerdicts, type TabResult } from "./verdicts.ts";
+import type { WorkerOptions } from "./worker.ts";
 
-type WorkerResult = Pick<Recorder, "histograms" | "counts"> & {
-  hashes: ContentHashes;
+type WorkerResult = Pick<Recorder, "histograms" | "counts" | "savedClocks"> & {
+  tabResults: TabResult[];
 };
 
 const CLOCK_TICKS_PER_SECOND = 100;
@@ -133,14 +134,6 @@ async function measureResources() {
   };
 }
 
-/** Counts the tabs that are incomplete, or that differ from the first complete tab of their room. */
-function countViolations(hashes: ContentHashes): number {
-  const expected = new Map(hashes.filter(([, hash]) => hash).reverse());
-  return hashes.filter(
-    ([roomIndex, hash]) => !hash || hash !== expected.get(roomIndex),
-  ).length;
-}
-
 function summarizeLatencies(results: WorkerResult[]): Record<string, number> {
   const figures: Record<string, number> = {};
   for (const name of LATENCY_NAMES) {
@@ -167,11 +160,11 @@ try {
   ]);
   await runPhase();
   await sleep(UNLOAD_MILLIS);
-  const readBackHashes = (await runPhase<ContentHashes>()).flat();
-  const violationCount = countViolations([
-    ...results.flatMap(({ hashes }) => hashes),
-    ...readBackHashes,
-  ]);
+  const readerResults = (await runPhase<TabResult[]>()).flat();
+  const { violationCount, incompleteCount } = countVerdicts(
+    [...results.flatMap(({ tabResults }) => tabResults), ...readerResults],
+    new Map(results.flatMap(({ savedClocks }) => [...savedClocks])),
+  );
   const summary = {
     system,
     tabCount: roomsByUser.length,
@@ -181,14 +174,15 @@ try {
     reconnectionCount: sum(results.map(({ counts }) => counts.reconnections)),
     errorCount: sum(results.map(({ counts }) => counts.errors)),
     violationCount,
-    readBackLogCount: readBackHashes.length,
+    incompleteCount,
+    readBackLogCount: readerResults.length,
   };
   console.log(
     JSON.stringify(summary, (_, value) =>
       typeof value === "number" ? Number(value.toFixed(3)) : value,
     ),
   );
-  process.exitCode = violationCount > 0 ? 1 : 0;
+  process.exitCode = violationCount + incompleteCount > 0 ? 1 : 0;
 } finally {
   await Promise.all(workers.map((worker) => worker.terminate()));
   await deployment.remove();

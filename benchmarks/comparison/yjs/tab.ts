@@ -3,6 +3,7 @@ import * as Y from "yjs";
 import type { Provider } from "./providers.ts";
 import type { Recorder } from "./recorder.ts";
 import { countCharacters, type Action, type Room } from "./schedule.ts";
+import type { TabResult } from "./verdicts.ts";
 
 /** What the clock, the client id and the framing add to a presence state. */
 const PRESENCE_OVERHEAD_BYTES = 24;
@@ -21,7 +22,7 @@ export class Tab {
     readonly room: Room,
     private readonly recorder: Recorder,
     connectProvider: (doc: Y.Doc) => Provider,
-    opening?: Action,
+    private readonly opening?: Action,
   ) {
     this.doc.clientID = opening?.clientId ?? 1;
     this.provider = connectProvider(this.doc);
@@ -29,7 +30,7 @@ export class Tab {
       if (!transaction.local) this.recordDeliveries(transaction);
     });
     void this.provider.synced.then(() => {
-      this.syncedMillis = recorder.getElapsedMillis();
+      this.syncedMillis = recorder.progressMillis = recorder.getElapsedMillis();
       if (opening) recorder.recordLatency("open", opening.dueMillis);
     });
     if (opening) this.moveCursor(opening);
@@ -55,14 +56,18 @@ export class Tab {
       this.doc.getMap("shapes").set(String(userIndex), position);
     }
     this.unsavedCount++;
+    const { clientID, store } = this.doc;
+    const clock = Y.getState(store, clientID);
     this.provider
       .waitUntilSaved()
       .then(
-        () =>
+        () => {
+          this.recorder.savedClocks.set(clientID, clock);
           this.recorder.recordLatency(
             this.room.large ? "edit" : "append",
             dueMillis,
-          ),
+          );
+        },
         () => this.recorder.counts.errors++,
       )
       .finally(() => this.unsavedCount--);
@@ -89,21 +94,41 @@ export class Tab {
     return this.syncedMillis < Infinity && this.unsavedCount === 0;
   }
 
-  /** Returns whether the document has every edit of the schedule, and nothing else. */
-  isComplete(): boolean {
+  getState(): TabResult["state"] {
     const { editsByClientId, finalTextLength } = this.room;
-    return (
-      this.isSaved() &&
-      this.doc.getText("text").length === finalTextLength &&
-      this.doc.store.clients.size === editsByClientId.size &&
-      [...editsByClientId].every(
-        ([clientId, edits]) =>
-          Y.getState(this.doc.store, clientId) === edits.at(-1)!.endClock,
-      )
-    );
+    const { store } = this.doc;
+    const countMissing = (clientId: number) =>
+      (editsByClientId.get(clientId)?.at(-1)!.endClock ?? 0) -
+      Y.getState(store, clientId);
+    if ([...store.clients.keys()].some((id) => countMissing(id) < 0)) {
+      return "wrong";
+    }
+    if (
+      !this.isSaved() ||
+      [...editsByClientId.keys()].some((id) => countMissing(id) > 0)
+    ) {
+      return "incomplete";
+    }
+    return this.doc.getText("text").length === finalTextLength
+      ? "complete"
+      : "wrong";
   }
 
-  hashContent(): string {
+  getResult(): TabResult {
+    const { index, editsByClientId } = this.room;
+    const clocks = [...editsByClientId.keys()].map(
+      (clientId) => [clientId, Y.getState(this.doc.store, clientId)] as const,
+    );
+    return {
+      roomIndex: index,
+      state: this.getState(),
+      hash: this.hashContent(),
+      readerClocks:
+        !this.opening && this.isSaved() ? new Map(clocks) : undefined,
+    };
+  }
+
+  private hashContent(): string {
     const shapes = Object.entries(this.doc.getMap("shapes").toJSON()).sort();
     return createHash("sha256")
       .update(JSON.stringify([this.doc.getText("text").toString(), shapes]))

@@ -7,6 +7,7 @@ import { CONNECTORS, type SystemName } from "./providers.ts";
 import { Recorder } from "./recorder.ts";
 import { parseSchedule, type Action, type Room } from "./schedule.ts";
 import { Tab } from "./tab.ts";
+import type { TabResult } from "./verdicts.ts";
 
 export interface WorkerOptions {
   system: SystemName;
@@ -16,10 +17,8 @@ export interface WorkerOptions {
   threadCount: number;
 }
 
-/** The content of each tab, by the index of its room. It is undefined if the tab is incomplete. */
-export type ContentHashes = [number, string | undefined][];
-
-const PROGRESS_TIMEOUT_MILLIS = 20_000;
+/** An overloaded cluster can answer nothing for longer than a client's timeout of 30 s. */
+const PROGRESS_TIMEOUT_MILLIS = 120_000;
 const POLL_MILLIS = 20;
 
 const { system, urls, scheduleText, threadIndex, threadCount } =
@@ -71,23 +70,18 @@ function runAction(action: Action): void {
   }
 }
 
-async function hashWhenComplete(tabs: Tab[]): Promise<ContentHashes> {
+async function waitForResults(tabs: Tab[]): Promise<TabResult[]> {
   let incomplete = tabs;
-  let progressMillis = performance.now();
+  recorder.progressMillis = recorder.getElapsedMillis();
   while (
     incomplete.length > 0 &&
-    performance.now() - progressMillis < PROGRESS_TIMEOUT_MILLIS
+    recorder.getElapsedMillis() - recorder.progressMillis <
+      PROGRESS_TIMEOUT_MILLIS
   ) {
     await sleep(POLL_MILLIS);
-    const remaining = incomplete.filter((tab) => !tab.isComplete());
-    if (remaining.length < incomplete.length)
-      progressMillis = performance.now();
-    incomplete = remaining;
+    incomplete = incomplete.filter((tab) => tab.getState() === "incomplete");
   }
-  return tabs.map((tab) => [
-    tab.room.index,
-    tab.isComplete() ? tab.hashContent() : undefined,
-  ]);
+  return tabs.map((tab) => tab.getResult());
 }
 
 for (const action of actions) {
@@ -99,9 +93,9 @@ for (const action of actions) {
   }
 }
 const tabs = [...tabsByUser.values()];
-const hashes = await hashWhenComplete(tabs);
 await exchangeMessage({
-  hashes,
+  tabResults: await waitForResults(tabs),
+  savedClocks: recorder.savedClocks,
   histograms: recorder.histograms,
   counts: recorder.counts,
 });
@@ -113,4 +107,4 @@ const readers = rooms
       room.index % threadCount === threadIndex && room.editsByClientId.size > 0,
   )
   .map((room) => openTab(room));
-await exchangeMessage(await hashWhenComplete(readers));
+await exchangeMessage(await waitForResults(readers));
