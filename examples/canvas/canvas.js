@@ -10,7 +10,7 @@ const defaultUrls = DEFAULT_SERVER_URLS;
 const parameters = new URLSearchParams(location.search);
 let isFirstTokenRequest = true;
 
-/** After these errors, a provider never saves again. */
+/** After these errors, a provider is never `saved` again. */
 const FINAL_CODES = [
   "deleted",
   "history-changed",

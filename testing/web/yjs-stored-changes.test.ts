@@ -174,6 +174,25 @@ test("a record without a subject goes only to a user who may edit its document",
   await pollValue(() => countRecords(tab, "ownerless/")).toBe(0);
 });
 
+test("a record without a subject is saved after a temporary refusal", async () => {
+  const [proxy, tab] = [await startProxy(secureUrl, false), await openTab()];
+  const first = await reopenWorkspace(tab, proxy, "retried/", { token: "" });
+  await first.appendText("early");
+  await tab.reload();
+  proxy.setOnline(true);
+  proxy.injectFault(
+    { status: 507, code: "storage-full" },
+    (head) => head["producer-seq"] !== undefined,
+  );
+
+  const next = await reopenWorkspace(tab, proxy, "retried/", {
+    token: tokens.ada,
+  });
+
+  await next.handle.evaluate((page) => page.provider.flush());
+  expect((await loadRoot("retried/", secureUrl)).getText()).toBe("early");
+});
+
 test("a page whose cluster accepts an empty token shows its edits offline", async () => {
   const { proxy, tab, page, disconnect } = await saveDocument("public/", url, {
     token: "",
@@ -499,6 +518,17 @@ test("the records of a removed subdocument go once its log has the edit", async 
   expect((await loadEditor(openClient(url), "removed/page")).getText()).toBe(
     "offline",
   );
+});
+
+test("the records of a removed subdocument stay if its client closes first", async () => {
+  const { tab, page } = await editSubdocumentOffline("cut/");
+
+  await page.handle.evaluate(({ root, client }) => {
+    root.getMap("pages").delete("page");
+    client.close();
+  });
+
+  expect(await countRecords(tab, "cut/page")).toBeGreaterThan(0);
 });
 
 test("another cluster gets nothing from a destroyed provider, and gets later offline edits", async () => {

@@ -1,12 +1,14 @@
-import { RejectedError } from "../errors.js";
+import { hasCode, RejectedError, toError } from "../errors.js";
+import { sleep } from "../timing.js";
 import {
   ChangeDatabase,
   NO_SUBJECT,
   type ChangeRecord,
   type LogIdentity,
 } from "./change-database.js";
-import type { Context } from "./context.js";
+import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { EMPTY_ENTRY } from "./entry-format.js";
+import { isRefusal } from "./removed-document.js";
 
 /** After this long without the log, stored changes are shown on the assumption that it still exists. */
 const RESTORE_TIMEOUT_MILLIS = 2000;
@@ -196,12 +198,19 @@ export class ChangeRestorer {
   private async decideAdoption(): Promise<void> {
     const { client, log, binding, signal, onStateChange } = this.context;
     this.isAdoptionRequested = true;
-    this.mayAdopt = await client
-      .append(log, EMPTY_ENTRY, { ...binding, signal, snapshotted: true })
-      .then(
-        () => true,
-        () => false,
-      );
+    const options = { ...binding, signal, snapshotted: true };
+    while (this.mayAdopt === undefined && !signal.aborted) {
+      try {
+        await client.append(log, EMPTY_ENTRY, options);
+        this.mayAdopt = true;
+      } catch (error) {
+        if (isRefusal(toError(error)) && !hasCode(error, "quota-exceeded")) {
+          this.mayAdopt = false;
+        } else {
+          await sleep(RETRY_DELAY_MILLIS, signal);
+        }
+      }
+    }
     onStateChange();
   }
 

@@ -180,11 +180,11 @@ export class DocumentTracker {
     return this.retained;
   }
 
-  /** Resolves with whether the changes of this removed document were saved or discarded. */
+  /** Resolves with whether the changes of this removed document are no longer needed. */
   async waitForRemoval(): Promise<boolean> {
     const removed = this.removedDocument;
     await removed?.flushDocument().catch(() => undefined);
-    return !!removed && !removed.hasUnsavedChanges() && !removed.returned;
+    return removed?.isSettled() ?? false;
   }
 
   /** Counts `doc` as a subdocument, until it is destroyed. */

@@ -52,6 +52,11 @@ export class RemovedDocument {
     return !this.discarded && this.progress.hasUnsavedChanges();
   }
 
+  /** Whether the log has the changes, or has refused those of a local removal. */
+  isSettled(): boolean {
+    return !this.hasUnsavedChanges() && !this.returned && !this.stopError;
+  }
+
   findError(): Error | undefined {
     if (this.stopError || this.destination instanceof Error) {
       return this.stopError;
