@@ -7,6 +7,6 @@
 - **The same mistake elsewhere:** `FrameFile` stopped the node too, so one vote as an arbiter killed a server with a full disk. It now repeats its frame, also for a controller's log.
 - **Wrong guess:** An [earlier entry](MS1-full-disk-stops-a-flush.md) expected a second failure path in every commit. None is needed, since a repeated write is only a slow one.
 - **Why a repetition is safe after a failed sync:** It writes every byte of the batch again, and no other batch is unsynced. Any other error still stops the node.
-- **On real processes:** A file took all space of a volume that three new servers shared, for 12 s, and large appends followed at once. Before the fix, all three halted in one run, and in another none did. With it, all three waited, and then stored every acknowledged append once.
+- **On real processes:** A file took all space of a volume that three new servers shared, for 12 s, and large appends followed at once. Before the fix, all three halted in at least two of four runs. With it, in one run, all three waited, and then stored every acknowledged append once.
 - **Cost:** None without a failure.
 - **Tests:** `FullDiskTest.logWaitsIfAnotherProcessFillsTheDisk`, `flushIsRetriedIfSpaceIsFreedDirectlyAfterItsFailure` and `stopDoesNotWaitForTheSpaceThatTheLogNeeds`; `FullDiskScenarioTest.appendWaitsWhileAnotherProcessHasFilledEveryDisk`.
