@@ -4,6 +4,7 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.storage.ShardStorage;
@@ -55,7 +56,17 @@ final class UnconfirmedChanges {
       return;
     }
     for (LogChange change : originalLogChanges) {
-      SalvageMerge.storeChange(storage, seal.getFirstReservedSequence(), change);
+      long sequence = seal.getFirstReservedSequence();
+      if (change instanceof LogChange.Trim trim) {
+        // A trim has no properties, so a separate change records that entries are missing.
+        LogProperties mark = LogStart.TRIMMED.toProperty();
+        SalvageMerge.storeChange(
+            storage,
+            sequence++,
+            new LogChange.Append(
+                trim.name(), trim.lastEntryNumber() + 1, 0, EntryBatch.EMPTY, mark));
+      }
+      SalvageMerge.storeChange(storage, sequence, change);
     }
     onStored.run();
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
@@ -176,6 +177,24 @@ final class ReplacedRecordSalvageScenarioTest extends ShardScenario {
     failOverWithoutBoundary();
 
     assertSalvageYields(List.of("b"), List.of("1=a", "3=c"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logThatLosesEntriesToAnUnconfirmedRemovalCountsAsTrimmed(boolean deletes) {
+    awaitResult(client.delete(LOG));
+    append("b");
+    appendCommitted("c");
+    storeWrite(
+        /* acknowledged= */ false, writer -> deletes ? writer.delete(LOG) : writer.trim(LOG, 3));
+    failOverWithoutBoundary();
+    salvageFormerPrimary();
+
+    forEachSoleMember(
+        () -> {
+          var read = client.readWithProperties(LOG, 3, 0, 1, LogStart.ALL_KEYS);
+          assertThat(LogStart.of(awaitSurvivingSlice(read).state())).isEqualTo(LogStart.TRIMMED);
+        });
   }
 
   @Test
