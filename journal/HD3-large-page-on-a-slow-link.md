@@ -14,4 +14,14 @@
 
 **Test.** `SlowLinkCatchUpScenarioTest`.
 
-**What remains.** The records of the server's other shards wait behind the page until it counts as slow, after 3 s, or its link as stalled, after 5 s. Suspecting it at the first report of progress was not tried: an ordinary page on a slow link would then remove a healthy member. `SlowLinkLearnerScenarioTest.largeEntryStallsNoOtherShard` is expected to fail.
+## The server's other shards
+
+Their records still waited behind the page, until the server counted as slow after 3 s, or its link as stalled after 5 s.
+
+**Fix.** A page that one change has made over twice its limit is now sent in fragments of that limit, at least 256 KiB, and the receiver asks for each. The source retains up to 16 MiB of such pages, each for 16 s after its last fragment, and sends further ones whole.
+
+**Rejected.** Suspecting the server at the first report of progress would remove a healthy member for an ordinary page on a slow link. Reading the page again for each fragment would keep the source stateless, but read 10 MiB forty times.
+
+**Cost.** A large entry takes one round trip for each fragment, like the same bytes in small entries, and is copied in memory at both ends. Neither was timed.
+
+**Test.** `SlowLinkLearnerScenarioTest.largeEntryStallsNoOtherShard`, which was expected to fail. `LargePageScenarioTest` now adds up the fragments of a page.

@@ -9,11 +9,13 @@ import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.FetchFragment;
 import io.gemlog.protocol.message.PeerMessage.FetchInventory;
 import io.gemlog.protocol.message.PeerMessage.FetchRecords;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.protocol.message.PeerMessage.Heartbeat;
 import io.gemlog.protocol.message.PeerMessage.InventoryResult;
+import io.gemlog.protocol.message.PeerMessage.PageFragment;
 import io.gemlog.protocol.message.PeerMessage.RecordsResult;
 import io.gemlog.protocol.message.PeerMessage.ShardMessage;
 import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
@@ -280,6 +282,7 @@ public final class Replicator {
     context.proposals().onTick(nowNanos);
     context.floors().onTick(nowNanos);
     context.transfers().onTick(nowNanos);
+    transferSource.onTick(nowNanos);
     // A replica can reveal that a recovery lost records only if it knows of their commit.
     storage.syncCommitPoints();
     if (reporter.isReportDue(nowNanos)) {
@@ -358,6 +361,8 @@ public final class Replicator {
     switch (message) {
       case FetchSnapshot fetch -> transferSource.respondToFetch(sender, fetch);
       case FetchChanges fetch -> transferSource.respondToFetch(sender, fetch);
+      case FetchFragment fetch -> transferSource.respondToFetch(sender, fetch);
+      case PageFragment fragment -> context.transfers().onFragment(fragment);
       case SnapshotResult result -> context.transfers().onReply(result.requestId(), result);
       case ChangesResult result -> context.transfers().onReply(result.requestId(), result);
       case FetchInventory fetch ->

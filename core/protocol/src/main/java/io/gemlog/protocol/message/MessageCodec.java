@@ -82,6 +82,8 @@ public final class MessageCodec {
     registerType(62, PeerMessage.LatencyProbe.class, PeerMessage.LatencyProbe::readFrom);
     registerType(63, PeerMessage.OfferHandoff.class, PeerMessage.OfferHandoff::readFrom);
     registerType(64, PeerMessage.AcceptHandoff.class, PeerMessage.AcceptHandoff::readFrom);
+    registerType(65, PeerMessage.PageFragment.class, PeerMessage.PageFragment::readFrom);
+    registerType(66, PeerMessage.FetchFragment.class, PeerMessage.FetchFragment::readFrom);
     registerType(74, PeerMessage.Inventory.class, PeerMessage.Inventory::readFrom);
     registerType(75, PeerMessage.FetchRecords.class, PeerMessage.FetchRecords::readFrom);
     registerType(76, PeerMessage.RecordsResult.class, PeerMessage.RecordsResult::readFrom);

@@ -385,6 +385,35 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
+  /**
+   * A part of the encoded page that answers a {@link FetchChanges} with one large change. The
+   * receiver asks for each further part, so that other messages can pass.
+   */
+  record PageFragment(int shard, long requestId, byte[] bytes, boolean last)
+      implements ShardMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(requestId).writeBytes(bytes).writeBoolean(last);
+    }
+
+    static PageFragment readFrom(ByteReader reader) {
+      return new PageFragment(
+          reader.readVarInt(), reader.readVarLong(), reader.readBytes(), reader.readBoolean());
+    }
+  }
+
+  /** Asks for the next {@link PageFragment}. */
+  record FetchFragment(int shard, long requestId) implements ShardMessage {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeVarLong(shard).writeVarLong(requestId);
+    }
+
+    static FetchFragment readFrom(ByteReader reader) {
+      return new FetchFragment(reader.readVarInt(), reader.readVarLong());
+    }
+  }
+
   /** Answers a {@link FetchChanges}; null if the sender cannot supply the range. */
   record ChangesResult(int shard, long requestId, @Nullable ChangePage page)
       implements ShardMessage {

@@ -9,6 +9,7 @@ import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.LatencyProbe;
+import io.gemlog.protocol.message.PeerMessage.PageFragment;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
 import io.gemlog.protocol.message.PeerMessage.ViewMarker;
@@ -90,6 +91,7 @@ final class PeerLink implements PrefetchingHandler {
   private static boolean isRepeatable(Message message) {
     return message instanceof Replicate
         || message instanceof ChangesResult
+        || message instanceof PageFragment
         || message instanceof SnapshotResult;
   }
 
@@ -98,6 +100,7 @@ final class PeerLink implements PrefetchingHandler {
       case Replicate replicate -> replicate.record().estimateBytes();
       case ChangesResult(_, _, ChangePage page) when page != null ->
           page.estimateBytes() + 4L * SMALL_MESSAGE_BYTES * page.changes().size();
+      case PageFragment fragment -> fragment.bytes().length;
       case SnapshotResult(_, _, ShardSnapshot snapshot) when snapshot != null ->
           snapshot.sessions().length;
       default -> SMALL_MESSAGE_BYTES;

@@ -1,16 +1,20 @@
 package io.gemlog.replication.transfer;
 
 import io.gemlog.protocol.cluster.DiskSpace;
+import io.gemlog.protocol.codec.ByteReader;
 import io.gemlog.protocol.message.Message;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.FetchFragment;
 import io.gemlog.protocol.message.PeerMessage.FetchInventory;
 import io.gemlog.protocol.message.PeerMessage.FetchRecords;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.protocol.message.PeerMessage.Inventory;
 import io.gemlog.protocol.message.PeerMessage.InventoryResult;
+import io.gemlog.protocol.message.PeerMessage.PageFragment;
 import io.gemlog.protocol.message.PeerMessage.RecordsResult;
 import io.gemlog.protocol.message.PeerMessage.SnapshotResult;
+import io.gemlog.protocol.message.SessionMessage;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.SegmentRange;
@@ -20,6 +24,7 @@ import io.gemlog.replication.peer.PeerStatus;
 import io.gemlog.replication.witness.SegmentCallback;
 import io.gemlog.runtime.EventLoop;
 import io.gemlog.storage.Storage;
+import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -42,9 +47,13 @@ public final class TransferClient {
   /** The wait after a page that exceeded the free memory. */
   private static final long REFETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private record Request(Peer source, long sentNanos, Consumer<@Nullable Message> onReply) {
+  private record Request(
+      Peer source,
+      long sentNanos,
+      ByteArrayOutputStream fragments,
+      Consumer<@Nullable Message> onReply) {
     Request discountTime(long nanos) {
-      return new Request(source, sentNanos + nanos, onReply);
+      return new Request(source, sentNanos + nanos, fragments, onReply);
     }
   }
 
@@ -210,7 +219,9 @@ public final class TransferClient {
       loop.execute(() -> onReply.accept(null));
       return;
     }
-    requests.put(++lastRequestId, new Request(source, loop.getNanoTime(), onReply));
+    requests.put(
+        ++lastRequestId,
+        new Request(source, loop.getNanoTime(), new ByteArrayOutputStream(0), onReply));
     source.send(request.apply(lastRequestId));
   }
 
@@ -225,6 +236,24 @@ public final class TransferClient {
       long observedNanos = TIMEOUT_FACTOR * (loop.getNanoTime() - request.sentNanos());
       setTimeout(Math.max(observedNanos, timeoutNanos - timeoutNanos / 8));
       request.onReply().accept(reply);
+    }
+  }
+
+  /** Only a fragment's arrival asks for the next, so a lost one ends in a timeout, not a gap. */
+  public void onFragment(PageFragment fragment) {
+    long requestId = fragment.requestId();
+    Request request = requests.get(requestId);
+    if (request == null) {
+      return;
+    }
+    request.fragments().writeBytes(fragment.bytes());
+    if (fragment.last()) {
+      ByteReader encoded = new ByteReader(request.fragments().toByteArray());
+      ChangePage page = ChangePage.readFrom(encoded.setVersion(SessionMessage.PROTOCOL_VERSION));
+      onReply(requestId, new ChangesResult(fragment.shard(), requestId, page));
+    } else {
+      requests.put(requestId, request.discountTime(loop.getNanoTime() - request.sentNanos()));
+      request.source().send(new FetchFragment(fragment.shard(), requestId));
     }
   }
 

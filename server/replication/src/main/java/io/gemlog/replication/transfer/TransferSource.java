@@ -3,6 +3,7 @@ package io.gemlog.replication.transfer;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.message.PeerMessage.ChangesResult;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
+import io.gemlog.protocol.message.PeerMessage.FetchFragment;
 import io.gemlog.protocol.message.PeerMessage.FetchRecords;
 import io.gemlog.protocol.message.PeerMessage.FetchSnapshot;
 import io.gemlog.protocol.message.PeerMessage.RecordsResult;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Answers other replicas' requests for committed state, at a bounded rate that yields to live
  * traffic. Owned by the loop.
  *
- * <p>A source remembers nothing of a transfer, so any other can continue it.
+ * <p>A source remembers nothing between the pages of a transfer, so any other can continue it.
  */
 public final class TransferSource {
   /** From this {@linkplain #computeLag lag}, pages do not count, so that the rounds shrink. */
@@ -48,6 +49,7 @@ public final class TransferSource {
   private final Segments segments;
   private final Throttle throttle;
   private final int pageBytes;
+  private final PageSender pages = new PageSender();
 
   public TransferSource(Sources sources, Segments segments, Throttle throttle, int pageBytes) {
     this.sources = sources;
@@ -99,6 +101,14 @@ public final class TransferSource {
     }
   }
 
+  public void respondToFetch(Peer sender, FetchFragment request) {
+    pages.sendFragment(sender, request);
+  }
+
+  public void onTick(long nowNanos) {
+    pages.onTick(nowNanos);
+  }
+
   private boolean isSlowerThanWrites(FetchChanges request) {
     ShardStorage storage = sources.findSource(request.shard(), request.range().throughSequence());
     return storage != null
@@ -137,7 +147,7 @@ public final class TransferSource {
         new ShardStorage.Callback<>() {
           @Override
           public void onResult(ChangePage page) {
-            sender.send(new ChangesResult(request.shard(), request.requestId(), page));
+            pages.sendPage(sender, request, page, maxBytes);
             onFinished.accept(
                 lag >= MAX_PACED_LAG ? 0 : page.estimateBytes() * pageBytes / maxBytes);
           }

@@ -3,6 +3,7 @@ package io.gemlog.verification.scenario.membership;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.message.PeerMessage.PageFragment;
 import io.gemlog.verification.scenario.ShardScenario;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,18 @@ final class SlowLinkCatchUpScenarioTest extends ShardScenario {
 
     assertThat(getMembers()).contains(backup2);
     assertThat(append("b").copyCount()).isEqualTo(3);
+  }
+
+  @Test
+  void learnerRejoinsAfterALostFragment() {
+    var lastFragments = messages.select(PageFragment.class).where(PageFragment::last).drop();
+    restart(backup2);
+    waitUntil(lastFragments::wasSent);
+
+    lastFragments.stopDropping();
+    recoverCluster();
+
+    assertThat(readDisk(backup2)).hasSize(2).isEqualTo(readDisk(primary));
   }
 
   @Test

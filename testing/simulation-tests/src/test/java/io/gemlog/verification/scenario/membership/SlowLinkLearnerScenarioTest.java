@@ -11,7 +11,6 @@ import io.gemlog.verification.scenario.ClusterScenario;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server copies one shard over a slow link while it is in others. Times are simulated. */
 final class SlowLinkLearnerScenarioTest extends ClusterScenario {
@@ -28,9 +27,6 @@ final class SlowLinkLearnerScenarioTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the records of other shards wait behind the page until the server is removed",
-      withExceptions = AssertionError.class)
   void largeEntryStallsNoOtherShard() {
     assertThat(measureLongestAppend(MISSED_BYTES)).isLessThan(ofSeconds(2));
   }
