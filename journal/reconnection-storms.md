@@ -24,8 +24,11 @@ The plan was to refuse live reads and presence while the gateway lags. A log of 
 | A tab waits for another server's answer | 4,756 | 3,494 | 60,100 | 0.5; 12 |
 | Reports of progress, and the deliveries' share | 4,851, 4,997 | 2,958, 1,273 | 72,927, 50,288 | 1.2; 15, 0.4; 3.0 |
 
+With 100 real clients, a pause of all four servers for 2 s caused 0 to 5 changes of server in four trials, against 200 in each of two before.
+
 ## What failed
 
+- **A connection that survived a stall kept that pong as its round trip,** since steady deliveries leave no silence for another ping. In a later pause, 15 of those 100 clients stayed for 3 s. A pong that is much slower than the previous one now causes another ping.
 - **Discarding closed connections in the kernel's order** did not suffice with all four servers on one core: the queue settled where most live connections were about to expire, and 1,435 tabs were connected. With the newest first, 2,202 were.
 - **A shorter queue in the kernel** was rejected. Each overflow costs a second, also in a burst that a healthy server can take.
 - **One handshake at a time after a failed round** was rejected. It would cut the attempts to a third, but one paused server would then cost 8 s after each outage.

@@ -238,6 +238,16 @@ test.each([1100, 3000])(
   },
 );
 
+test("a stall does not lengthen the timeouts of a viewer that entries keep from pinging", async () => {
+  await deliverEntry();
+  await stallServers([other, own], 3000);
+  for (let count = 0; count < 10; count++) {
+    own.deliverEntry();
+    await vi.advanceTimersByTimeAsync(200);
+  }
+  await expectViewerToLeavePausedServer();
+});
+
 test("a viewer leaves for a third server if both of its own are paused", async () => {
   client.close();
   const urls = [...URLS, "http://third"];

@@ -202,12 +202,18 @@ export class HealthMonitor {
     this.oldestRequestTickCount = 0;
     this.connection.sendPing(() => {
       this.awaitingPong = false;
+      const previousMillis = this.roundTripMillis;
       this.roundTripMillis = performance.now() - sentMillis;
       if (
         requestId !== undefined &&
         requestId === this.connection.findOldestUnansweredId()
       ) {
         this.checkResponseDelay(sentMillis);
+      } else if (
+        this.roundTripMillis >
+        2 * previousMillis + PING_TIMEOUT_MILLIS
+      ) {
+        this.sendPing(); // Steady input would otherwise keep the sample of a stall for good.
       }
     });
   }

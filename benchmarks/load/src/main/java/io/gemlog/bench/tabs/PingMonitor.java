@@ -155,6 +155,7 @@ final class PingMonitor {
       return;
     }
     awaitingPong = false;
+    long previousMillis = roundTripMillis;
     roundTripMillis = getMillis() - ping.sentMillis;
     if (ping.requestId != 0 && ping.requestId == socket.findOldestUnansweredId()) {
       if (oldestReceivedMillis == NOT_RECEIVED) {
@@ -162,6 +163,8 @@ final class PingMonitor {
       } else if (ping.sentMillis - oldestReceivedMillis >= scaleTimeout(RESPONSE_TIMEOUT_MILLIS)) {
         socket.close("the server did not answer a request");
       }
+    } else if (roundTripMillis > 2 * previousMillis + PING_TIMEOUT_MILLIS) {
+      sendProbe();
     }
   }
 
