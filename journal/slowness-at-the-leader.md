@@ -49,7 +49,7 @@ With packets dropped by the kernel, on five servers on a busy machine, one run e
 
 ## The rules
 
-Overdue time accumulates, other time subtracts at a tenth of that rate, and 10 punctual seconds clear it. A server that pauses for 150 ms every 2 s thus accumulates nothing.
+Overdue time accumulates, other time subtracts at a tenth of that rate, and 10 [nearly](slow-verdict-outlasts-a-start.md) punctual seconds clear it. A server that pauses for 150 ms every 2 s thus accumulates nothing.
 
 The leader finds a server *slow* if all of these hold:
 

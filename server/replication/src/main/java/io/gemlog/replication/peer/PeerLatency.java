@@ -25,6 +25,12 @@ final class PeerLatency {
    */
   private static final long HISTORY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * Overdue time takes this multiple off the time without delays. If it reset that, the occasional
+   * pauses of a crowded machine would keep a recovered peer slow.
+   */
+  private static final int SETBACK_FACTOR = 15;
+
   private final ReplicationSettings settings;
   private long probeId;
   private boolean awaitingReply;
@@ -157,7 +163,9 @@ final class PeerLatency {
         (Math.min(delayNanos, settings.failureTimeoutNanos()) - meanNanos) / MEAN_SAMPLE_COUNT;
     boolean overdue = delayNanos >= limitNanos;
     overdueFraction += ((overdue ? 1 : 0) - overdueFraction) * elapsedNanos / HISTORY_NANOS;
-    withinLimitNanos = overdue ? 0 : withinLimitNanos + elapsedNanos;
+    withinLimitNanos =
+        Math.clamp(
+            withinLimitNanos + (overdue ? -SETBACK_FACTOR : 1) * elapsedNanos, 0, HISTORY_NANOS);
     if (overdue) {
       long addedNanos = Math.min(elapsedNanos, settings.slowPeerTimeoutNanos() - overdueNanos);
       overdueNanos += addedNanos;

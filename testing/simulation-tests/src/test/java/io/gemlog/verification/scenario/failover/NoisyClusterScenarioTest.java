@@ -147,6 +147,26 @@ class NoisyClusterScenarioTest {
   }
 
   @Test
+  void occasionalPausesDoNotProlongTheSlownessOfAStartingServer() {
+    TimedLoadScenario scenario = new TimedLoadScenario(4, 8, Settings.DEFAULTS);
+    SimulatedMachine first = scenario.cluster.getServer(1).getMachine();
+    for (int period = 0; period < 25; period++) {
+      scenario.simulation.schedule(ofMillis(200L * period), () -> first.stallCpu(ofMillis(170)));
+    }
+    scenario.runFor(ofSeconds(5));
+    assertThat(scenario.awaitResult(scenario.cluster.getAdmin().getStatus()).servers())
+        .anyMatch(server -> server.slowCause() != null);
+
+    for (int period = 0; period < 6; period++) {
+      scenario.runFor(ofSeconds(3));
+      first.stallCpu(ofMillis(100));
+    }
+
+    assertThat(scenario.awaitResult(scenario.cluster.getAdmin().getStatus()).servers())
+        .allMatch(server -> server.slowCause() == null);
+  }
+
+  @Test
   void keepsAZoneThatBecomesDistant() {
     TimedLoadScenario scenario = createScenarioWithThreeZones(/* serverCount= */ 6);
     for (int serverId : List.of(3, 6)) {
