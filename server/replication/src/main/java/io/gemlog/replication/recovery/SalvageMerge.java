@@ -1,7 +1,9 @@
 package io.gemlog.replication.recovery;
 
+import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.ChangePage;
@@ -152,6 +154,11 @@ public final class SalvageMerge {
     }
     LogState state = storage.getLogState(change.name());
     long lostCount = change.getPreviousEntryNumber() - state.lastEntryNumber();
+    if (change instanceof LogChange.Trim
+        && state.properties().getValue(LogStart.KEY).equals(LogStart.START.getValue())) {
+      // The record with the mark is lost, besides any with the missing entries.
+      storeTrimMark(storage, sequence - (lostCount > 0 ? 2 : 1), change.name());
+    }
     if (lostCount > 0) {
       LostEntries lost =
           new LostEntries(state.lastEntryNumber() + 1, change.getPreviousEntryNumber());
@@ -170,6 +177,16 @@ public final class SalvageMerge {
             && !ForkProperties.hasStagedKey(append.propertyUpdates())
         ? append.withEarlierUpdates(ForkProperties.toStagingUpdates(""))
         : change;
+  }
+
+  /** Records that entries of {@code log} are missing, which a {@link LogChange.Trim} does not. */
+  static void storeTrimMark(ShardStorage target, long sequence, LogName log) {
+    long nextEntryNumber = target.getLogState(log).lastEntryNumber() + 1;
+    storeChange(
+        target,
+        sequence,
+        new LogChange.Append(
+            log, nextEntryNumber, 0, EntryBatch.EMPTY, LogStart.TRIMMED.toProperty()));
   }
 
   /** Adds {@code change} to the transfer that {@code target} has in progress. */

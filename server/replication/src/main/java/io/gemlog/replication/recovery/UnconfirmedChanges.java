@@ -4,7 +4,6 @@ import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
-import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.storage.ShardStorage;
@@ -58,13 +57,7 @@ final class UnconfirmedChanges {
     for (LogChange change : originalLogChanges) {
       long sequence = seal.getFirstReservedSequence();
       if (change instanceof LogChange.Trim trim) {
-        // A trim has no properties, so a separate change records that entries are missing.
-        LogProperties mark = LogStart.TRIMMED.toProperty();
-        SalvageMerge.storeChange(
-            storage,
-            sequence++,
-            new LogChange.Append(
-                trim.name(), trim.lastEntryNumber() + 1, 0, EntryBatch.EMPTY, mark));
+        SalvageMerge.storeTrimMark(storage, sequence++, trim.name());
       }
       SalvageMerge.storeChange(storage, sequence, change);
     }

@@ -5,12 +5,17 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.LogSlice;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.WriteOperation;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.PeerMessage.FetchChanges;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Salvages of forks from a witness that has missed some records. */
 final class ForkSalvageScenarioTest extends ShardScenario {
@@ -40,6 +45,31 @@ final class ForkSalvageScenarioTest extends ShardScenario {
     LogSlice fork = awaitSurvivingSlice(client.read(FORK, 1, 10));
     assertThat(fork.state().firstEntryNumber()).isEqualTo(2);
     assertThat(decode(fork.entries())).containsExactly("b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shortTrimProvesALostMark(boolean losesEntry) {
+    awaitResult(client.delete(LOG));
+    List.of("b", "c", "d").forEach(this::append);
+    // With such properties, the record of a trim has none.
+    updateProperty("large", "x".repeat(3_000));
+    awaitResult(client.putSnapshot(LOG, LogCursor.ofEntryNumber(4), encode("state")));
+    runFor(ofSeconds(1));
+
+    salvageFromWitness(
+        () -> {
+          awaitResult(client.trim(LOG, 3));
+          if (losesEntry) {
+            append("lost");
+          }
+        },
+        () -> awaitResult(client.trim(LOG, 4)));
+
+    LogSlice slice =
+        awaitSurvivingSlice(client.readWithProperties(LOG, 4, 1, 1 << 10, LogStart.ALL_KEYS));
+    assertThat(decode(slice.entries())).containsExactly("d");
+    assertThat(LogStart.of(slice.state())).isEqualTo(LogStart.TRIMMED);
   }
 
   @Test
