@@ -212,4 +212,4 @@ export async function putLegacyRecord(
   await runRequest((store) => store.put(record));
 }
 
-export { discardStoredChanges, Y };
+export { discardStoredChanges, GemlogProvider, Y };

@@ -5,13 +5,14 @@ import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { startBrowser, type ClientBrowser } from "./browser.js";
 import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
-import { FaultProxy } from "./fault-proxy.js";
+import { FaultProxy, isAppend } from "./fault-proxy.js";
 import { loadEditor } from "./yjs-fixtures.js";
 import type { WorkspaceOptions } from "./yjs-page-workload.js";
 
 vi.setConfig({ testTimeout: 120_000 });
 
-declare const gemlog: typeof import("./yjs-page-workload.js");
+declare const gemlog: typeof import("./yjs-page-workload.js") &
+  typeof import("@gemlog/client");
 
 let clusters: Cluster[];
 let url: string;
@@ -507,6 +508,130 @@ test("the refused edit of a subdocument that is not opened is reported and kept"
   });
   expect(await countRecords(tab, `${prefix}page`)).toBeGreaterThan(0);
 });
+
+/** Reloads `tab` online without opening a subdocument, and flushes the root. */
+async function flushUnopened(tab: Page, proxy: FaultProxy, prefix: string) {
+  await tab.reload();
+  proxy.setOnline(true);
+  const next = await reopenWorkspace(tab, proxy, prefix, {
+    opensOnDemand: true,
+  });
+  await next.handle.evaluate((page) => page.provider.flush());
+  return next;
+}
+
+const readText = async (log: string) =>
+  (await loadEditor(openClient(url), log)).getText();
+
+test("the root saves a document that was edited before it became a subdocument", async () => {
+  const { proxy, tab, page, disconnect } = await saveDocument("draft/", url, {
+    opensOnDemand: true,
+  });
+  await disconnect();
+  const draft = await page.handle.evaluateHandle(({ client }) => {
+    const doc = new gemlog.Y.Doc({ guid: "page" });
+    new gemlog.GemlogProvider(client, "draft/page", doc);
+    doc.getText().insert(0, "draft");
+    return doc;
+  });
+  await pollValue(() => countRecords(tab, "draft/page")).toBe(1);
+
+  await page.handle.evaluate(({ root }, draft) => {
+    draft.shouldLoad = false; // The workspace must not add a second provider.
+    root.getMap("pages").set("page", draft);
+  }, draft);
+
+  await flushUnopened(tab, proxy, "draft/");
+  expect(await readText("draft/page")).toBe("draft");
+});
+
+test("the root saves a subdocument that another page has opened by itself", async () => {
+  const { proxy, tab } = await editSubdocumentOffline("alone/");
+  await tab.reload();
+  await tab.evaluate(async (url) => {
+    const client = new gemlog.GemlogClient({ urls: [url] });
+    const doc = new gemlog.Y.Doc();
+    new gemlog.GemlogProvider(client, "alone/page", doc);
+    await new Promise((resolve) => doc.once("update", resolve));
+  }, proxy.url);
+
+  await flushUnopened(tab, proxy, "alone/");
+
+  expect(await readText("alone/page")).toBe("offline");
+});
+
+test("a refusal for an unopened subdocument does not stop the save of its parent", async () => {
+  const { proxy, tab, page } = await editSubdocumentOffline("deep/");
+  await page.handle.evaluate((page) => {
+    const doc = new gemlog.Y.Doc({ guid: "inner" });
+    page.getDocument("page").getMap("pages").set("inner", doc);
+    new gemlog.GemlogProvider(page.client, "deep/inner", doc);
+    doc.getText().insert(0, "refused");
+  });
+  await openClient(url).fence("deep/inner");
+  proxy.injectFault(
+    "drop-request",
+    (head) => isAppend(head) && /deep(%2F|.)page/.test(head[":path"]!),
+  );
+
+  await flushUnopened(tab, proxy, "deep/");
+
+  expect(proxy.injectedCount).toBe(1);
+  expect(await readText("deep/page")).toBe("offline");
+});
+
+test("an unopened subdocument whose log is incomplete is reported and kept", async () => {
+  const { proxy, tab } = await editSubdocumentOffline("lost/");
+  const { provider, saveText } = await loadEditor(openClient(url), "lost/page");
+  await saveText("trimmed");
+  provider.destroy();
+  await provider.client.trim("lost/page", 2);
+
+  const next = await flushUnopened(tab, proxy, "lost/");
+
+  await next.waitForState({ errors: [expect.stringContaining("lost/page")] });
+  expect(await countRecords(tab, "lost/page")).toBeGreaterThan(0);
+});
+
+test("the edit of a removed subdocument waits for its quota", async () => {
+  const { proxy, page } = await editSubdocumentOffline("quota/");
+  await page.handle.evaluate(({ root }) => root.getMap("pages").delete("page"));
+  // The first may go to the append of the subdocument's own provider.
+  for (let count = 0; count < 2; count++) {
+    proxy.injectFault(
+      { status: 429, code: "quota-exceeded" },
+      (head) => isAppend(head) && /quota(%2F|.)page/.test(head[":path"]!),
+    );
+  }
+  proxy.setOnline(true);
+
+  await page.handle.evaluate((page) => page.provider.flush());
+
+  expect(await readText("quota/page")).toBe("offline");
+});
+
+test.each(["root", "page"])(
+  "a flush waits for the edit of the %s that another tab has left",
+  async (name) => {
+    const prefix = `closed-tab-${name}/`;
+    const { proxy, page, disconnect } = await saveDocument(prefix);
+    await page.handle.evaluate((page) => page.placeSubdocument("page"));
+    const otherTab = await openTab();
+    const other = await reopenWorkspace(otherTab, proxy, prefix);
+    await other.waitForState({ texts: { page: "" }, saveState: "saved" });
+    await disconnect();
+    await other.appendText(" left", name);
+    await otherTab.reload();
+
+    expect(await page.handle.evaluate((page) => page.tryFlush(1000))).toBe(
+      false,
+    );
+
+    proxy.setOnline(true);
+    await page.handle.evaluate((page) => page.provider.flush());
+    expect(await readText(prefix + name)).toContain(" left");
+  },
+);
 
 test("the records of a removed subdocument go once its log has the edit", async () => {
   const { proxy, tab, page } = await editSubdocumentOffline("removed/");

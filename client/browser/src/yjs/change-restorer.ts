@@ -1,4 +1,4 @@
-import { hasCode, RejectedError, toError } from "../errors.js";
+import { RejectedError, toError } from "../errors.js";
 import { sleep } from "../timing.js";
 import {
   ChangeDatabase,
@@ -31,7 +31,9 @@ export interface RestorerContext extends Pick<
   onRecord: (record: ChangeRecord) => void;
   /** Reports a record of a deleted log. */
   onObsoleteRecord: (record: ChangeRecord) => void;
-  /** Reports the log of a subdocument, at any depth, that has records. It follows the load. */
+  /** Whether a subdocument, at any depth, has a provider of `log`. */
+  hasDescendantProvider: (log: string) => boolean;
+  /** Reports the log of a subdocument that has records and no provider. It follows the load. */
   onDescendantLog: (log: string) => void;
   onDatabaseError: (cause: unknown) => void;
 }
@@ -39,7 +41,7 @@ export interface RestorerContext extends Pick<
 /** Finds the records of earlier pages and other tabs that belong to this subject, cluster and log. */
 export class ChangeRestorer {
   /** Resolves once each earlier record is restored or is known not to belong here, or on abort. */
-  readonly restored: Promise<void>;
+  restored!: Promise<void>;
   /** Whether that is taking longer than a page should wait to show the document. */
   isOverdue = false;
   private resolveRestored?: () => void;
@@ -58,7 +60,7 @@ export class ChangeRestorer {
     private readonly ownWriterId: string,
   ) {
     const { client, signal, onStateChange } = context;
-    this.restored = new Promise((resolve) => (this.resolveRestored = resolve));
+    this.startRestore();
     const timer = setTimeout(() => {
       this.isOverdue = true;
       onStateChange();
@@ -101,8 +103,8 @@ export class ChangeRestorer {
       : this.subject === NO_SUBJECT;
   }
 
-  /** Also finds the changes of tabs that were closed during an outage. */
-  async readRecords(): Promise<void> {
+  /** Also finds the changes of tabs that were closed since. Returns the logs with records of other writers. */
+  async readRecords(): Promise<string[]> {
     try {
       const database = await ChangeDatabase.open();
       const { log } = this.context;
@@ -117,13 +119,24 @@ export class ChangeRestorer {
             key[2] !== this.ownWriterId && !this.restoredKeys.has(String(key)),
         )
         .sort((first, second) => first.storedMillis - second.storedMillis);
+      const found = [...this.undecidedRecords, ...descendantRecords];
+      if (
+        found.length > 0 &&
+        !this.isRestoring() &&
+        !this.context.signal.aborted
+      ) {
+        this.isOverdue = true; // The document stays `synced`.
+        this.startRestore();
+      }
       this.context.onStateChange();
       if (this.bootstrapId !== undefined) {
         await database.markForeignRecords(records, this.bootstrapId);
       }
+      return [...new Set(found.map(({ key }) => key[0]))];
     } catch (cause) {
       this.context.onDatabaseError(cause);
       this.finishRestore();
+      return [];
     }
   }
 
@@ -167,15 +180,18 @@ export class ChangeRestorer {
 
   /** By the end of the load, the application has opened the subdocuments that it opens at once. */
   private reportDescendants(): void {
+    const { hasDescendantProvider, onDescendantLog } = this.context;
     this.descendantRecords = this.descendantRecords.filter(
       (record) =>
-        record.key[1] === NO_SUBJECT || this.isOwned(record) !== false,
+        (record.key[1] === NO_SUBJECT || this.isOwned(record) !== false) &&
+        !hasDescendantProvider(record.key[0]),
     );
     if (this.hasLoaded) {
-      this.descendantRecords
+      const logs = this.descendantRecords
         .splice(0)
         .filter((record) => this.isOfCluster(record))
-        .forEach(({ key }) => this.context.onDescendantLog(key[0]));
+        .map(({ key }) => key[0]);
+      new Set(logs).forEach((log) => onDescendantLog(log));
     }
   }
 
@@ -204,7 +220,7 @@ export class ChangeRestorer {
         await client.append(log, EMPTY_ENTRY, options);
         this.mayAdopt = true;
       } catch (error) {
-        if (isRefusal(toError(error)) && !hasCode(error, "quota-exceeded")) {
+        if (isRefusal(toError(error))) {
           this.mayAdopt = false;
         } else {
           await sleep(RETRY_DELAY_MILLIS, signal);
@@ -270,6 +286,10 @@ export class ChangeRestorer {
       );
     }
     return records.filter((record) => this.isOfLog(record));
+  }
+
+  private startRestore(): void {
+    this.restored = new Promise((resolve) => (this.resolveRestored = resolve));
   }
 
   private finishRestore(): void {

@@ -25,6 +25,8 @@ export interface FlushPass {
 interface ProviderCallbacks {
   isConnected: () => boolean;
   hasOwnChanges: () => boolean;
+  /** Restores what other tabs have left in IndexedDB. */
+  readRecords: () => Promise<unknown> | undefined;
   hasUnprovedContent: () => boolean;
   /** Follows each edit of the subdocument that `item` holds, or of one of its descendants. */
   onSubdocumentEdit: (item: Y.Item) => void;
@@ -35,7 +37,7 @@ interface ProviderCallbacks {
     queuedUpdates: QueuedUpdate[],
     applyState: () => void,
   ) => void;
-  /** Follows each change of the subdocuments' state. */
+  /** Follows each change of the subdocuments' state, or of the ancestors. */
   onChange: () => void;
 }
 
@@ -167,6 +169,7 @@ export class DocumentTracker {
       }
     }
     this.providers.set(provider, callbacks);
+    this.notifyDescendants();
   }
 
   removeProvider(provider: TrackedProvider, hasUnsavedChanges: boolean): void {
@@ -180,11 +183,11 @@ export class DocumentTracker {
     return this.retained;
   }
 
-  /** Resolves with whether the changes of this removed document are no longer needed. */
+  /** Resolves with whether the changes of this removed document are saved. */
   async waitForRemoval(): Promise<boolean> {
     const removed = this.removedDocument;
     await removed?.flushDocument().catch(() => undefined);
-    return removed?.isSettled() ?? false;
+    return removed?.isSaved() ?? false;
   }
 
   /** Counts `doc` as a subdocument, until it is destroyed. */
@@ -194,14 +197,19 @@ export class DocumentTracker {
     this.trackChild(doc);
   }
 
-  /** Whether this document or a descendant has a provider of `log`. */
-  hasProvider(log: string): boolean {
-    return (
-      this.findProvider()?.log === log ||
-      [...this.doc.subdocs, ...this.attachedDocs].some((child) =>
-        getTracker(child).hasProvider(log),
-      )
-    );
+  /** Returns the callbacks of a provider of `log`, in this document or a descendant. */
+  findCallbacks(log: string): ProviderCallbacks | undefined {
+    const [callbacks] = this.providers.values();
+    if (this.findProvider()?.log === log) {
+      return callbacks;
+    }
+    for (const child of [...this.doc.subdocs, ...this.attachedDocs]) {
+      const found = getTracker(child).findCallbacks(log);
+      if (found) {
+        return found;
+      }
+    }
+    return undefined;
   }
 
   listAncestorLogs(): string[] {
@@ -321,6 +329,13 @@ export class DocumentTracker {
     const child = getTracker(doc);
     child.parent = this;
     child.notifyAncestors();
+    child.notifyDescendants();
+  }
+
+  /** Includes this document. Their records in IndexedDB name their ancestors. */
+  private notifyDescendants(): void {
+    this.providers.forEach(({ onChange }) => onChange());
+    this.doc.subdocs.forEach((child) => getTracker(child).notifyDescendants());
   }
 
   private getRoot(): DocumentTracker {

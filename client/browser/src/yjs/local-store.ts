@@ -44,6 +44,7 @@ export interface LocalStoreContext
       | "onError"
       | "isLoaded"
       | "onBind"
+      | "hasDescendantProvider"
       | "onDescendantLog"
     > {
   hasUnsavedSubdocuments: () => boolean;
@@ -73,6 +74,8 @@ export class LocalStore {
   private changes: VersionedChange[] = [];
   /** The unsaved restored updates that lacked a predecessor. */
   private readonly pendingUpdates: Uint8Array[] = [];
+  /** Those that the unsaved restored records name. This page may have opened the document by itself. */
+  private readonly restoredAncestorLogs = new Set<string>();
   /** The whole document. It stays while anything is unsaved, because that may depend on it. */
   private checkpoint?: StoredChange;
   /** Whether the checkpoint and the changes lack content that the log has. */
@@ -89,7 +92,7 @@ export class LocalStore {
       log: context.log,
       signal,
       getIdentity: () => this.restorer.getIdentity(),
-      listAncestorLogs: context.listAncestorLogs,
+      listAncestorLogs: () => this.listAncestorLogs(),
       getOldestChange: () => this.checkpoint ?? this.changes[0],
       onLoss: this.handleLoss,
       onError: (cause) => this.reportFailure(cause),
@@ -161,6 +164,7 @@ export class LocalStore {
     this.listChanges().forEach((change) => this.writer.removeChange(change));
     this.changes = [];
     this.checkpoint = undefined;
+    this.restoredAncestorLogs.clear();
   }
 
   /** Stores the whole document if anything is unsaved, so that it opens without a server. */
@@ -210,6 +214,11 @@ export class LocalStore {
     return { update, editedRanges, wasUnverified };
   }
 
+  private listAncestorLogs(): string[] {
+    const logs = this.context.listAncestorLogs();
+    return [...new Set([...logs, ...this.restoredAncestorLogs])];
+  }
+
   private listChanges(): StoredChange[] {
     return this.checkpoint ? [this.checkpoint, ...this.changes] : this.changes;
   }
@@ -224,7 +233,7 @@ export class LocalStore {
   private updateIdentity(): void {
     const identity = {
       ...this.restorer.getIdentity(),
-      ancestorLogs: String(this.context.listAncestorLogs()),
+      ancestorLogs: String(this.listAncestorLogs()),
     };
     if (
       !equalFlat(identity, this.writtenIdentity) &&
@@ -272,6 +281,7 @@ export class LocalStore {
     } else if (wasUnverified) {
       this.context.onUnverifiedEdit();
     }
+    record.ancestorLogs?.forEach((log) => this.restoredAncestorLogs.add(log));
     this.changes.push({ ...record, version: progress.version });
   }
 

@@ -14,6 +14,7 @@ import {
   type FlushPass,
 } from "./document-tracker.js";
 import { LocalStore } from "./local-store.js";
+import { MissingContentError } from "./read-start.js";
 import {
   isRefusal,
   RemovedDocument,
@@ -56,6 +57,8 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   private transactionError?: Error;
   private eventsScheduled = false;
   private destroyed = false;
+  /** Whether it belongs to {@link saveUnopenedSubdocument}, whose caller also saves the descendants. */
+  private isHidden = false;
   private emitted: Pick<
     GemlogProvider,
     "status" | "synced" | "saveState" | "error"
@@ -99,6 +102,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     this.tracker.addProvider(this, this.getDestination(), {
       isConnected: () => this.connection !== undefined,
       hasOwnChanges: () => this.hasOwnChanges(),
+      readRecords: () => this.store?.restorer.readRecords(),
       hasUnprovedContent: () => this.hasUnprovedContent(),
       onSubdocumentEdit: (item) => {
         if (getUnverifiedContent(this.binding).removeInsertion(item)) {
@@ -153,11 +157,9 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       onUnverifiedEdit: () => this.recordUnverifiedEdit(),
       hasUnsavedSubdocuments: () => this.tracker.hasUnsavedSubdocuments(),
       listAncestorLogs: () => this.tracker.listAncestorLogs(),
-      onDescendantLog: (log) => {
-        if (!this.tracker.hasProvider(log)) {
-          this.saveUnopenedSubdocument(log);
-        }
-      },
+      hasDescendantProvider: (log) =>
+        this.isHidden || this.tracker.findCallbacks(log) !== undefined,
+      onDescendantLog: (log) => this.saveUnopenedSubdocument(log),
       onPendingUpdate: (update) => this.handleUpdate(update, this.store),
       onBind: () => {
         if (this.connection) {
@@ -169,7 +171,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   }
 
   /**
-   * Saves what IndexedDB has for a descendant's `log`. Changes that the log refuses stay there, and are
+   * Saves what IndexedDB has for a descendant's `log`. Changes that the log cannot take stay there, and are
    * reported. See journal/yjs-unopened-subdocument.md.
    */
   private saveUnopenedSubdocument(log: string): void {
@@ -178,6 +180,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       connect: false,
       snapshotThresholdBytes: Infinity,
     });
+    provider.isHidden = true;
     provider.awareness.setLocalState(null);
     provider.connect();
     provider.on("error", (error) => {
@@ -186,7 +189,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       }
     });
     provider.on("connection-error", (error) => {
-      if (isRefusal(error)) {
+      if (isRefusal(error) || error instanceof MissingContentError) {
         provider.stopPermanently(error);
       }
     });
@@ -311,14 +314,28 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   flush(): Promise<void> {
     return new Promise((resolve, reject) => {
       this.flushRejecters.add(reject);
-      void this.tracker
-        .flushThroughMoves(
-          (pass) => this.flushOnce(pass),
-          () => this.finalError,
-        )
-        .then(resolve, reject)
+      void Promise.all([this.flushTree(), this.flushRecords()])
+        .then(() => resolve(), reject)
         .finally(() => this.flushRejecters.delete(reject));
     });
+  }
+
+  private flushTree(): Promise<void> {
+    return this.tracker.flushThroughMoves(
+      (pass) => this.flushOnce(pass),
+      () => this.finalError,
+    );
+  }
+
+  /** Another tab may have closed with unsaved changes since the last read of IndexedDB. */
+  private async flushRecords(): Promise<void> {
+    const logs = (await this.store?.restorer.readRecords()) ?? [];
+    for (const log of logs.filter((log) => log !== this.log)) {
+      await this.tracker.findCallbacks(log)?.readRecords();
+    }
+    if (logs.length > 0 && !this.finalError) {
+      await this.flushTree();
+    }
   }
 
   private async flushOnce(pass: FlushPass): Promise<void> {

@@ -52,9 +52,9 @@ export class RemovedDocument {
     return !this.discarded && this.progress.hasUnsavedChanges();
   }
 
-  /** Whether the log has the changes, or has refused those of a local removal. */
-  isSettled(): boolean {
-    return !this.hasUnsavedChanges() && !this.returned && !this.stopError;
+  /** Whether the log has the changes. */
+  isSaved(): boolean {
+    return !this.discarded && !this.progress.hasUnsavedChanges();
   }
 
   findError(): Error | undefined {
@@ -164,6 +164,7 @@ export class RemovedDocument {
   }
 }
 
+/** A quota or a full disk is temporary, and no refusal. */
 export function isRefusal(error: Error): boolean {
   return hasCode(
     error,
@@ -173,6 +174,5 @@ export function isRefusal(error: Error): boolean {
     "closed",
     "fenced",
     "sealed",
-    "quota-exceeded",
   );
 }
