@@ -41,13 +41,16 @@ public record BackupRestore(
     }
     importLosses(snapshot);
     importRules(snapshot.rules());
-    marker.writeStage(Stage.NONE);
+    Progress restored = progress;
     if (stage != Stage.NONE) {
       // It has taken each conflict for a write of an earlier attempt.
       Progress compared = stage == Stage.RULES ? progress : new Progress();
-      new BackupVerification(directory, snapshot, compared).verifyCluster(client, adminConnector);
+      restored =
+          new BackupVerification(directory, snapshot, compared)
+              .compareCluster(client, adminConnector);
     }
-    progress.checkSnapshotsExported("everything else is restored");
+    marker.writeStage(Stage.NONE);
+    restored.checkSnapshotsExported("everything else is restored");
   }
 
   private void beginRestore(NamePage cluster, RestoreMarker marker)

@@ -42,6 +42,12 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
    */
   public void verifyCluster(BackupClient client, AdminConnector adminConnector)
       throws IOException, InterruptedException {
+    compareCluster(client, adminConnector).checkSnapshotsExported(RESTORE_ADVICE);
+  }
+
+  /** Accepts a backup that lacks snapshots of logs, which the result counts. */
+  Progress compareCluster(BackupClient client, AdminConnector adminConnector)
+      throws IOException, InterruptedException {
     NamePage cluster = client.listNames(0, null).join();
     boolean exact = !cluster.clusterId().equals(snapshot.clusterId());
     if (!exact && snapshot.predatesBootstrap(client.getBootstrapId())) {
@@ -70,7 +76,7 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     if (exact) {
       compareRules(adminConnector);
     }
-    restored.checkSnapshotsExported(RESTORE_ADVICE);
+    return restored;
   }
 
   /** The cluster may have further rules, and a later revocation of a subject. */

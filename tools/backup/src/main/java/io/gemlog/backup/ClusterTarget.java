@@ -17,8 +17,8 @@ import java.util.function.Supplier;
 
 /**
  * Pipelines the writes of one thread to a cluster. A write that may need capacity in the log index
- * may be repeated, so the log's later writes wait for it. All threads share the constructor's
- * arguments.
+ * may be repeated, so it waits for the log's earlier writes, and the later ones for it. All threads
+ * share the constructor's arguments.
  *
  * <p>Every attempt of a restore sends the same writes, and the cluster has a prefix of those of
  * each log. One that it already has either conflicts, or has no effect.
@@ -42,8 +42,11 @@ final class ClusterTarget implements RestoreTarget {
   /** Whether the previous write imported entries to the current log, which therefore exists. */
   private boolean importingEntries;
 
-  /** Completes once the next write of the current log may be sent. */
+  /** Completes once the next pipelined write of the current log may be sent. */
   private CompletableFuture<?> gate = CompletableFuture.allOf();
+
+  /** Completes once the cluster has all earlier writes of the current log. */
+  private CompletableFuture<?> written = gate;
 
   ClusterTarget(
       BackupClient client,
@@ -84,8 +87,10 @@ final class ClusterTarget implements RestoreTarget {
     Supplier<CompletableFuture<?>> sender =
         () -> client.importEntries(log, firstEntryNumber, timestampMillis, payloads);
     if (importingEntries && log.equals(currentLog)) {
-      window.addRequest(
-          budget.sendRequest(sizeBytes, () -> skipConflict(sendPipelined(sender))), sizeBytes);
+      CompletableFuture<?> write =
+          budget.sendRequest(sizeBytes, () -> skipConflict(sendPipelined(sender)));
+      written = CompletableFuture.allOf(written, write);
+      window.addRequest(write, sizeBytes);
     } else {
       sendRepeatably(log, sizeBytes, sender);
     }
@@ -126,13 +131,14 @@ final class ClusterTarget implements RestoreTarget {
   }
 
   private void sendRepeatably(String log, long sizeBytes, Supplier<CompletableFuture<?>> sender) {
-    CompletableFuture<?> previous = log.equals(currentLog) ? gate : CompletableFuture.allOf();
+    CompletableFuture<?> previous = log.equals(currentLog) ? written : CompletableFuture.allOf();
     storedEntryNumber = log.equals(currentLog) ? storedEntryNumber : new AtomicLong();
     currentLog = log;
     importingEntries = false;
     gate =
         budget.sendRequest(
             sizeBytes, () -> skipConflict(previous.thenCompose(_ -> retry.sendWrite(sender))));
+    written = gate;
     window.addRequest(gate, sizeBytes);
   }
 

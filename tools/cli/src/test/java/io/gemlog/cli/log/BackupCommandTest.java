@@ -382,6 +382,35 @@ class BackupCommandTest {
     }
 
     runBackup(target, "restore").assertFailure(1, "log=log/");
+    runBackup(target, "restore").assertFailure(1, "log=log/");
+  }
+
+  /** A full disk refuses entries, and accepts a fence. */
+  @Test
+  void restoreDoesNotFenceALogThatLacksEntries() throws Exception {
+    for (int count = 0; count < 3; count++) {
+      client.append("doc", new byte[2 << 20]).join();
+    }
+    client.fence("doc").join();
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target = startCluster(1, 1);
+    BackupDirectory files = new BackupDirectory(backup);
+    BackupClient direct = connect(target);
+    BackupClient failing =
+        createProxy(
+            (_, method, arguments) -> {
+              if (method.getName().equals("importEntries") && arguments[1].equals(3L)) {
+                return CompletableFuture.failedFuture(new IOException("injected failure"));
+              }
+              return method.invoke(direct, arguments);
+            });
+    var restore = new BackupRestore(failing, () -> connectAdmin(target), files, new Progress());
+    assertThatThrownBy(() -> restore.restoreSnapshot(files.readLatestSnapshot()))
+        .hasMessage("injected failure");
+
+    runBackup(target, "restore").assertSuccess();
+
+    assertThat(direct.getState("doc").join()).isEqualTo(client.getState("doc").join());
   }
 
   /** Returns false if the restore needs more than {@code maxWriteCount} writes. */
