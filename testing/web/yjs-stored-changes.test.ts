@@ -593,6 +593,15 @@ test("an unopened subdocument whose log is incomplete is reported and kept", asy
   expect(await countRecords(tab, "lost/page")).toBeGreaterThan(0);
 });
 
+test("the successor of a deleted root does not save its unopened subdocument", async () => {
+  const { proxy, tab } = await editSubdocumentOffline("orphan/");
+  await openClient(url).delete("orphan/root");
+
+  await flushUnopened(tab, proxy, "orphan/");
+
+  expect(await readText("orphan/page")).toBe("");
+});
+
 test("the edit of a removed subdocument waits for its quota", async () => {
   const { proxy, page } = await editSubdocumentOffline("quota/");
   await page.handle.evaluate(({ root }) => root.getMap("pages").delete("page"));

@@ -31,11 +31,16 @@ export interface ChangeRecord extends LogIdentity {
   update: Uint8Array;
   /** The encoded ranges of `update` that come from an unchecked snapshot. */
   unverifiedContent?: Uint8Array;
-  /** For a subdocument, the logs whose providers must save it if the application does not open it. */
-  ancestorLogs?: string[];
+  /** For a subdocument, the {@link formatLogId} of each log whose provider must save it if it is not open. */
+  ancestorIds?: string[];
   storedMillis: number;
   /** Whether a later page has found another cluster, so that only a server can tell if it applies. */
   isForeign?: boolean;
+}
+
+/** Without `createdAfter`, it stands for any log with that name. */
+export function formatLogId(log: string, createdAfter?: number): string {
+  return `${log}\n${createdAfter ?? ""}`; // A name has no control character.
 }
 
 let isPersistenceRequested = false;
@@ -113,8 +118,8 @@ export class ChangeDatabase {
     this.runningScan ??= this.readLastRecords().finally(
       () => (this.runningScan = undefined),
     );
-    return (await this.runningScan).filter(({ ancestorLogs }) =>
-      ancestorLogs?.includes(log),
+    return (await this.runningScan).filter(({ ancestorIds }) =>
+      ancestorIds?.some((id) => id.startsWith(formatLogId(log))),
     );
   }
 

@@ -2,6 +2,7 @@ import { RejectedError, toError } from "../errors.js";
 import { sleep } from "../timing.js";
 import {
   ChangeDatabase,
+  formatLogId,
   NO_SUBJECT,
   type ChangeRecord,
   type LogIdentity,
@@ -180,16 +181,21 @@ export class ChangeRestorer {
 
   /** By the end of the load, the application has opened the subdocuments that it opens at once. */
   private reportDescendants(): void {
-    const { hasDescendantProvider, onDescendantLog } = this.context;
+    const { log, binding, hasDescendantProvider, onDescendantLog } =
+      this.context;
     this.descendantRecords = this.descendantRecords.filter(
       (record) =>
         (record.key[1] === NO_SUBJECT || this.isOwned(record) !== false) &&
         !hasDescendantProvider(record.key[0]),
     );
     if (this.hasLoaded) {
+      const ownIds = [formatLogId(log), formatLogId(log, binding.createdAfter)];
       const logs = this.descendantRecords
         .splice(0)
         .filter((record) => this.isOfCluster(record))
+        .filter((record) =>
+          record.ancestorIds?.some((id) => ownIds.includes(id)),
+        )
         .map(({ key }) => key[0]);
       new Set(logs).forEach((log) => onDescendantLog(log));
     }

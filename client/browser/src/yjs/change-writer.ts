@@ -33,7 +33,7 @@ export interface WriterContext {
   /** Once it is aborted, another provider may own the records. */
   signal: AbortSignal;
   getIdentity: () => LogIdentity & { subject: string };
-  listAncestorLogs: () => string[];
+  listAncestorIds: () => string[];
   /** Returns the change that the later ones depend on. */
   getOldestChange: () => StoredChange | undefined;
   /** Reports that the oldest change has left the database. */
@@ -258,7 +258,7 @@ export class ChangeWriter {
       key: change.key,
       update: change.update,
       unverifiedContent: change.unverifiedContent,
-      ancestorLogs: this.context.listAncestorLogs(),
+      ancestorIds: this.context.listAncestorIds(),
       storedMillis: Date.now(),
     };
   }

@@ -1,5 +1,6 @@
 import * as Y from "yjs";
 import { RejectedError } from "../errors.js";
+import { formatLogId } from "./change-database.js";
 import { protectClientIds } from "./client-id.js";
 import type { LogBinding, RestoredSource } from "./context.js";
 import {
@@ -212,9 +213,11 @@ export class DocumentTracker {
     return undefined;
   }
 
-  listAncestorLogs(): string[] {
-    return this.listAncestors().flatMap(
-      ({ destination }) => destination?.log ?? [],
+  listAncestorIds(): string[] {
+    return this.listAncestors().flatMap(({ destination }) =>
+      destination
+        ? formatLogId(destination.log, destination.binding.createdAfter)
+        : [],
     );
   }
 

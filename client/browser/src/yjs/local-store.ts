@@ -48,7 +48,7 @@ export interface LocalStoreContext
       | "onDescendantLog"
     > {
   hasUnsavedSubdocuments: () => boolean;
-  listAncestorLogs: () => string[];
+  listAncestorIds: () => string[];
   /** Reports restored edits that the document already had, but only from an unchecked snapshot. */
   onUnverifiedEdit: () => void;
   /** Reports a restored update that the log may lack, and for which Yjs emits no event. */
@@ -75,7 +75,7 @@ export class LocalStore {
   /** The unsaved restored updates that lacked a predecessor. */
   private readonly pendingUpdates: Uint8Array[] = [];
   /** Those that the unsaved restored records name. This page may have opened the document by itself. */
-  private readonly restoredAncestorLogs = new Set<string>();
+  private readonly restoredAncestorIds = new Set<string>();
   /** The whole document. It stays while anything is unsaved, because that may depend on it. */
   private checkpoint?: StoredChange;
   /** Whether the checkpoint and the changes lack content that the log has. */
@@ -92,7 +92,7 @@ export class LocalStore {
       log: context.log,
       signal,
       getIdentity: () => this.restorer.getIdentity(),
-      listAncestorLogs: () => this.listAncestorLogs(),
+      listAncestorIds: () => this.listAncestorIds(),
       getOldestChange: () => this.checkpoint ?? this.changes[0],
       onLoss: this.handleLoss,
       onError: (cause) => this.reportFailure(cause),
@@ -164,7 +164,7 @@ export class LocalStore {
     this.listChanges().forEach((change) => this.writer.removeChange(change));
     this.changes = [];
     this.checkpoint = undefined;
-    this.restoredAncestorLogs.clear();
+    this.restoredAncestorIds.clear();
   }
 
   /** Stores the whole document if anything is unsaved, so that it opens without a server. */
@@ -214,9 +214,9 @@ export class LocalStore {
     return { update, editedRanges, wasUnverified };
   }
 
-  private listAncestorLogs(): string[] {
-    const logs = this.context.listAncestorLogs();
-    return [...new Set([...logs, ...this.restoredAncestorLogs])];
+  private listAncestorIds(): string[] {
+    const ids = this.context.listAncestorIds();
+    return [...new Set([...ids, ...this.restoredAncestorIds])];
   }
 
   private listChanges(): StoredChange[] {
@@ -233,7 +233,7 @@ export class LocalStore {
   private updateIdentity(): void {
     const identity = {
       ...this.restorer.getIdentity(),
-      ancestorLogs: String(this.listAncestorLogs()),
+      ancestorIds: String(this.listAncestorIds()),
     };
     if (
       !equalFlat(identity, this.writtenIdentity) &&
@@ -281,7 +281,7 @@ export class LocalStore {
     } else if (wasUnverified) {
       this.context.onUnverifiedEdit();
     }
-    record.ancestorLogs?.forEach((log) => this.restoredAncestorLogs.add(log));
+    record.ancestorIds?.forEach((id) => this.restoredAncestorIds.add(id));
     this.changes.push({ ...record, version: progress.version });
   }
 

@@ -156,7 +156,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
       isLoaded: () => this.isLoaded(),
       onUnverifiedEdit: () => this.recordUnverifiedEdit(),
       hasUnsavedSubdocuments: () => this.tracker.hasUnsavedSubdocuments(),
-      listAncestorLogs: () => this.tracker.listAncestorLogs(),
+      listAncestorIds: () => this.tracker.listAncestorIds(),
       hasDescendantProvider: (log) =>
         this.isHidden || this.tracker.findCallbacks(log) !== undefined,
       onDescendantLog: (log) => this.saveUnopenedSubdocument(log),
