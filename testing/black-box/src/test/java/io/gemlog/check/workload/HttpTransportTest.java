@@ -1,10 +1,12 @@
 package io.gemlog.check.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -42,11 +44,22 @@ class HttpTransportTest {
       throws IOException {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST));
         HttpTransport transport = new HttpTransport(List.of())) {
-      Thread.startVirtualThread(new FutureTask<>(() -> sendHeadOnly(server, responseHead)));
+      Thread.startVirtualThread(
+          () -> {
+            while (!server.isClosed()) {
+              new FutureTask<>(() -> sendHeadOnly(server, responseHead)).run();
+            }
+          });
       URI uri = URI.create("http://" + HOST + ":" + server.getLocalPort() + "/");
       HttpRequest request = HttpRequest.newBuilder(uri).version(version).build();
 
-      assertThatThrownBy(() -> transport.sendGet(request, BodySubscribers.ofString(UTF_8)))
+      // Loading the classes for the first connection can exceed its timeout.
+      Throwable failure;
+      do {
+        failure = catchThrowable(() -> transport.sendGet(request, BodySubscribers.ofString(UTF_8)));
+      } while (failure instanceof ConnectException);
+
+      assertThat(failure)
           .isInstanceOf(IOException.class)
           .hasCauseInstanceOf(TimeoutException.class);
     }
