@@ -62,6 +62,21 @@ Wrong guesses:
 
 The earlier build also had runs of that last load with a p99 of 0.15 s and of 6.4 s, so it shows no certain difference. Short iterations probably cost the throughput at 300 connections.
 
+## The features of 0.3.0
+
+Fifteen more probes take snapshots, versions, forks, fences, retentions, quotas, prefix deletions, feeds, presence and reads by time to their limits, or offer ten times as much. After the crash, they also check the stored versions, forks, feed and deletions. All 93 probes but `capacity/full-disk` ran once on the code after the speed work, two at a time on a machine with a load average above 100. No node exited or exceeded 512 MiB, and no request for another log failed.
+
+| Probe | Result |
+|---|---|
+| 10,000 versions of one log | [A quadratic search](search-for-a-free-slot.md), now fixed |
+| 256 prefix deletions at once, of 60,000 logs in all | None had ended after 2 minutes, the probe's first limit. With 8 minutes, the whole probe took 289 s. Each deletion takes at least three paced steps in each shard, and they share the steps evenly, so all end together. One pass for all of them was not built. |
+| 12,000 quotas with the longest prefixes, and a log for each | 301 s, in which a profile showed every process mostly idle |
+| 200 forks of 4 MB at once over HTTP | 138 got 503, which named the limit |
+| 20,000 presence values of 4 KiB | Refused at the share of subscriptions, so a server of 512 MiB is far from the 16 MiB that a room may hold |
+| Twelve forks of the largest log | The longest round of another log, 2.4 s |
+
+The first presence probes passed without testing anything: they closed their clients before those had connected. They now require a change to arrive.
+
 ## Open
 
 - 200 new TLS connections with conditions of 250 KB still paused the loop enough for a removal.
