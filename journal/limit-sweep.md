@@ -64,7 +64,7 @@ The earlier build also had runs of that last load with a p99 of 0.15 s and of 6.
 
 ## The features of 0.3.0
 
-Fifteen more probes take snapshots, versions, forks, fences, retentions, quotas, prefix deletions, feeds, presence and reads by time to their limits, or offer ten times as much. After the crash, they also check the stored versions, forks, feed and deletions. All 93 probes but `capacity/full-disk` ran once on the code after the speed work, two at a time on a machine with a load average above 100. No node exited or exceeded 512 MiB, and no request for another log failed.
+Fifteen more probes take snapshots, versions, forks, fences, retentions, quotas, prefix deletions, feeds, presence and reads by time to their limits, or offer ten times as much. After the crash, they also check the stored versions, forks, feed and deletions. All probes but `capacity/full-disk`, 93 in all, ran once on the code after the speed work, two at a time on a machine with a load average above 100. No node exited or exceeded 512 MiB, although one reached that with seven loads at once. No request for another log failed.
 
 | Probe | Result |
 |---|---|
