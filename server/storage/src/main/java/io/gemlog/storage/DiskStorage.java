@@ -330,7 +330,9 @@ public final class DiskStorage implements Storage {
 
   @Override
   public long getStallNanos() {
-    return Math.max(wal.getStallNanos(), store.workers.getStallNanos());
+    // Without inodes or quota, a disk refuses writes and never counts as full.
+    long spaceWaitNanos = space.getSpace().isFull() ? 0 : store.getSpaceWaitNanos();
+    return Math.max(spaceWaitNanos, Math.max(wal.getStallNanos(), store.workers.getStallNanos()));
   }
 
   @Override

@@ -390,6 +390,38 @@ class FullDiskTest {
     assertThat(fixture.machine.getProcess().getFailure()).isNull();
   }
 
+  /** A volume without inodes, or an exceeded quota, still reports free bytes. */
+  @Test
+  void flushThatLacksSpaceDespiteFreeBytesCountsAsAStall() {
+    AtomicBoolean failing = new AtomicBoolean();
+    fixture.diskWrapper =
+        disk ->
+            (Disk)
+                Proxy.newProxyInstance(
+                    Disk.class.getClassLoader(),
+                    new Class<?>[] {Disk.class},
+                    (_, method, arguments) -> {
+                      if (failing.get()
+                          && method.getName().equals("openFile")
+                          && arguments[0].toString().startsWith(DataDirectory.RUN_PREFIX)) {
+                        throw new IOException("No space left on device");
+                      }
+                      return method.invoke(disk, arguments);
+                    });
+    fixture.restartAfterPowerLoss();
+    fixture.appendEntries(0, NAMES.getFirst(), 1);
+    failing.set(true);
+
+    fixture.storage.requestErasure();
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.storage.getStallNanos()).isGreaterThan(Duration.ofSeconds(5).toNanos());
+    failing.set(false);
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(fixture.storage.getStallNanos()).isZero();
+    fixture.assertEntries(0, NAMES.getFirst(), 1, 1);
+  }
+
   @Test
   void storageClosesWhileAFlushWaitsForSpace() {
     AtomicBoolean shrinkDisk = shrinkDiskAtCreation(DataDirectory.RUN_PREFIX, 0);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,11 @@ public final class Store {
 
   /** Whether an update has found the disk full since the queue was last empty. */
   private boolean ranOutOfSpace;
+
+  /**
+   * When an update first found the disk full, unless a flush or every update has succeeded since.
+   */
+  private @Nullable Long postponedNanos;
 
   private Consumer<Run> damageListener = _ -> {};
 
@@ -91,6 +97,11 @@ public final class Store {
     if (updates.size() == 1) {
       startUpdate();
     }
+  }
+
+  /** Returns for how long checkpoints have waited for space, or 0 if that is still normal. */
+  public long getSpaceWaitNanos() {
+    return postponedNanos == null ? 0 : workers.computeStallNanos(postponedNanos);
   }
 
   public void setDamageListener(Consumer<Run> listener) {
@@ -181,6 +192,9 @@ public final class Store {
   /** The other updates pass the flushes, since the files that they drop may free the space. */
   private void postponeUpdate() {
     ranOutOfSpace = true;
+    if (postponedNanos == null) {
+      postponedNanos = workers.getNanoTime();
+    }
     workers.scheduleRetry(
         () -> {
           List<Update> flushes = updates.stream().filter(Update::isFlush).toList();
@@ -201,6 +215,9 @@ public final class Store {
     damage.pruneChunks(next);
     Update completed = updates.removeFirst();
     ranOutOfSpace &= !updates.isEmpty();
+    if (completed.isFlush || updates.isEmpty()) {
+      postponedNanos = null;
+    }
     if (!updates.isEmpty()) {
       startUpdate();
     }

@@ -99,6 +99,16 @@ public final class Workers {
     return stallNanos < MIN_STALL_NANOS ? 0 : stallNanos;
   }
 
+  /** Returns the time since {@code startNanos}, or 0 if so short a stall is still normal. */
+  public long computeStallNanos(long startNanos) {
+    long stallNanos = getNanoTime() - startNanos;
+    return stallNanos < MIN_STALL_NANOS ? 0 : stallNanos;
+  }
+
+  public long getNanoTime() {
+    return loop.getNanoTime();
+  }
+
   /**
    * Passes the result of {@code task} to {@code onResult} on the loop. A failure stops the node.
    */
