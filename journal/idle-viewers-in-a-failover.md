@@ -24,8 +24,18 @@ Detection was not late, and page faults were not the cause. Three changes each g
 
 - A viewer whose last entry is over 3 s old waits 1 ms longer for its server for each further 50 ms, and at most 300 ms in all. In the trial the delay began without those 3 s.
 - A server of one core has the low thresholds again.
+- It lowers C1 to nice 10 once its gateway has been busy for 15 s. From the start, that [left a saturated core in the interpreter](single-core-servers.md#the-compilers).
+
+A second series of six runs each had the first two changes, and decided the third. A script set the priority of both compilers there, so the server's own trigger has not been timed.
+
+| Variant | Longest save | Longest delivery |
+|---|---|---|
+| `92e86470` | 144 (84 to 177) | 439 (131 to 1,040) |
+| The first two changes | 157 (104 to 184) | 207 (122 to 264) |
+| Without the low thresholds | 175 (130 to 264) | 345 (178 to 1,012) |
+| **With the compilers at nice 10** | 107 (77 to 129) | 151 (124 to 161) |
 
 The first also addresses the lost connections. With about 65 suspensions a minute and 250 tabs a server, 16,000 losses mean that nearly every suspension moved all tabs of its server. An idle viewer now stays through a pause of up to 300 ms after the notice. That was not measured in a fleet.
 
-- **Cost:** An entry that ends a quiet period during a pause reaches that server's viewers up to 285 ms later. C1 takes 3.0 s instead of 2.3 in a warm-up.
-- **Test:** `client-hedging.test.ts`
+- **Cost:** An entry that ends a quiet period during a pause reaches that server's viewers up to 285 ms later. C1 takes 3.0 s instead of 2.3 in a warm-up. Code that first runs on a saturated core after that stays interpreted for longer, as in 0.3.0.
+- **Tests:** `client-hedging.test.ts`, `CompilerPriorityTest`

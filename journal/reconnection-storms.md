@@ -24,6 +24,8 @@ The plan was to refuse live reads and presence while the gateway lags. A log of 
 | A tab waits for another server's answer | 4,756 | 3,494 | 60,100 | 0.5; 12 |
 | Reports of progress, and the deliveries' share | 4,851, 4,997 | 2,958, 1,273 | 72,927, 50,288 | 1.2; 15, 0.4; 3.0 |
 
+[On an idle machine](../docs/performance.md#browser-tabs), with all changes and all four servers on one core, the 5,000 tabs connected and the median save took 0.4 s. With `92e86470`, 533 to 918 connected, and it took 33 to 43 s.
+
 With 100 real clients, a pause of all four servers for 2 s caused 0 to 5 changes of server in four trials, against 200 in each of two before.
 
 ## What failed
@@ -39,6 +41,6 @@ A tab that leaves after a ping's timeout needs one more round trip. If no server
 
 ## What remains
 
-Nothing refuses a tab for a lack of CPU time. On that one busy core, where a gateway got 6% of the time, it could not even accept and close the attempts, and the median save took 27 s. The cluster recovered when the load ended.
+Nothing refuses a tab for a lack of CPU time. On that one busy core, where a gateway got 6% of the time, it could not even accept and close the attempts, and the median save took 27 s. The cluster recovered when the load ended. Saves come first, so on the idle machine the slowest 1% of the deliveries still took over 10 s.
 
 **Tests:** `AcceptQueueTest`, `FairSchedulerTest`, `client-hedging.test.ts`, `client-health.test.ts` and `client-standby.test.ts`.

@@ -12,8 +12,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Lowers the priority of C2. On a server of one core it first compiles the hot paths: until then it
  * must not starve, and afterwards it would take a third of the core from each first flush or
- * failover. The JVM's option would also lower C1, for which deoptimized code waits in the
- * interpreter. See journal/single-core-servers.md and background-threads.md.
+ * failover. New code waits for C1 in the interpreter, so that is lowered only on one core, and only
+ * after the gateway has been busy. See journal/single-core-servers.md, background-threads.md and
+ * idle-viewers-in-a-failover.md.
  */
 final class CompilerPriority {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompilerPriority.class);
@@ -22,17 +23,54 @@ final class CompilerPriority {
 
   private static final int NICE = 10;
 
+  // The gateway's code is compiled once it has had this much CPU time in this many samples.
+  private static final Duration MIN_BUSY_CPU_TIME = Duration.ofMillis(30);
+  private static final int BUSY_SAMPLE_COUNT = 15;
+
   private CompilerPriority() {}
 
   /** Does nothing outside Linux. */
   static void start() {
     if (Files.isDirectory(CoreSeparator.THREADS_DIRECTORY)) {
-      Duration cpuTime =
-          Runtime.getRuntime().availableProcessors() == 1 ? WARM_UP_CPU_TIME : Duration.ZERO;
+      boolean singleCore = Runtime.getRuntime().availableProcessors() == 1;
+      Duration cpuTime = singleCore ? WARM_UP_CPU_TIME : Duration.ZERO;
       Thread.ofPlatform()
           .name("compiler-priority")
           .daemon()
           .start(() -> lowerAfterCpuTime("C2 Compiler", cpuTime));
+      if (singleCore) {
+        Thread.ofPlatform()
+            .name("c1-priority")
+            .daemon()
+            .start(() -> lowerAfterLoad("C1 Compiler", "gemlog-http", BUSY_SAMPLE_COUNT));
+      }
+    }
+  }
+
+  /**
+   * Lowers the threads with {@code prefix} once the one with {@code loadedPrefix} has been busy in
+   * {@code sampleCount} samples. Without that thread, it does nothing.
+   */
+  static void lowerAfterLoad(String prefix, String loadedPrefix, int sampleCount) {
+    try {
+      List<Path> loaded = findThreads(loadedPrefix);
+      if (!loaded.isEmpty()) {
+        waitForLoad(loaded.getFirst(), sampleCount);
+        lowerAfterCpuTime(prefix, Duration.ZERO);
+      }
+    } catch (IOException | InterruptedException cause) {
+      LOGGER.warn("Cannot lower the priority of thread={}", prefix, cause);
+    }
+  }
+
+  private static void waitForLoad(Path threadDirectory, int sampleCount)
+      throws IOException, InterruptedException {
+    long cpuNanos = readCpuNanos(threadDirectory);
+    for (int busyCount = 0; busyCount < sampleCount; ) {
+      Thread.sleep(SAMPLE_INTERVAL);
+      long previousNanos = cpuNanos;
+      cpuNanos = readCpuNanos(threadDirectory);
+      busyCount += cpuNanos - previousNanos >= MIN_BUSY_CPU_TIME.toNanos() ? 1 : 0;
     }
   }
 

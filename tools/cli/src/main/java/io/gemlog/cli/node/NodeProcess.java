@@ -123,7 +123,6 @@ final class NodeProcess {
     }
     if (node instanceof PartitionedServer server) {
       HeapSizer.start();
-      CompilerPriority.start();
       if (server.partitions().size() == 1) {
         runtime.execute(CoreSeparator::start);
         runtime.execute(() -> IterationPacer.start(runtime));
@@ -149,6 +148,7 @@ final class NodeProcess {
                       .queryPartitions(DataServer::isReady)
                       .thenApply(all -> !all.contains(false)),
               process::haltProcess);
+      CompilerPriority.start(); // It looks for the gateway's thread.
     }
 
     // The hook precedes the pid file, whose reader may send SIGTERM at once.

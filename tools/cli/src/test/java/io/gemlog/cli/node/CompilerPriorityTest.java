@@ -45,6 +45,32 @@ final class CompilerPriorityTest {
   }
 
   @Test
+  void loweringWaitsUntilTheObservedThreadIsBusy() throws Exception {
+    FutureTask<Boolean> gateway =
+        new FutureTask<>(
+            () -> {
+              Thread monitor =
+                  Thread.ofPlatform()
+                      .name("test-monitor")
+                      .start(
+                          () ->
+                              CompilerPriority.lowerAfterLoad(
+                                  "test-gateway", "test-gateway", /* sampleCount= */ 2));
+              boolean endedWhileIdle = monitor.join(Duration.ofMillis(2500));
+              while (monitor.isAlive()) {
+                Thread.onSpinWait();
+              }
+              if (readStatField(POLICY_INDEX) != SCHED_IDLE) {
+                assertThat(readStatField(NICE_INDEX)).isGreaterThanOrEqualTo(10);
+              }
+              return endedWhileIdle;
+            });
+    Thread.ofPlatform().name("test-gateway").start(gateway);
+
+    assertThat(gateway.get()).isFalse();
+  }
+
+  @Test
   void compilerIsWarmAtItsLimitOrWhenIdleAfterAQuarterOfIt() {
     assertThat(isWarm(/* cpuMillis= */ 500, /* lastSampleMillis= */ 0)).isFalse();
     assertThat(isWarm(2000, 300)).isFalse();
