@@ -43,10 +43,6 @@ interface OpenRequest {
 const MAX_REQUEST_ID = 2 ** 32 - 1;
 /** In addition to two round trips. */
 const SUSPICION_TIMEOUT_MILLIS = 15;
-/** That timeout grows for a viewer whose last entry is older, by 1 ms in 50, up to the limit. */
-const MIN_IDLE_MILLIS = 3000;
-const IDLE_TIME_DIVISOR = 50;
-const MAX_IDLE_DELAY_MILLIS = 285;
 /** A slow link needs more than the delay of a hedge for more bytes. */
 const MAX_PUNCTUAL_BYTES = 4 << 10;
 
@@ -233,7 +229,7 @@ export class Connection implements MonitoredConnection {
     }
     if (!main.isBusy()) {
       const isSilent = main.startSilenceTest();
-      await sleep(main.getSuspicionTimeoutMillis());
+      await sleep(2 * main.getRoundTripMillis() + SUSPICION_TIMEOUT_MILLIS);
       // A blocked page runs that timer before it receives the first pong, but not the second.
       this.sendPing(() => {
         if (isSilent()) {
@@ -246,22 +242,6 @@ export class Connection implements MonitoredConnection {
     if (!this.watched) {
       this.watchServer(main);
     }
-  }
-
-  /**
-   * Idle viewers would otherwise delay the saves of a failover, and move for each short pause. See
-   * journal/idle-viewers-in-a-failover.md.
-   */
-  private getSuspicionTimeoutMillis(): number {
-    const idleMillis =
-      this.unansweredIds.size > 0 ? 0 : this.monitor.getIdleMillis();
-    const delayMillis =
-      Math.max(0, idleMillis - MIN_IDLE_MILLIS) / IDLE_TIME_DIVISOR;
-    return (
-      2 * this.getRoundTripMillis() +
-      SUSPICION_TIMEOUT_MILLIS +
-      Math.min(delayMillis, MAX_IDLE_DELAY_MILLIS)
-    );
   }
 
   reportSilence(reason: string): void {

@@ -39,7 +39,7 @@ export class HealthMonitor {
   private readonly createdMillis = performance.now();
   private cancelTimer?: () => void;
   private tickingSlowly = false;
-  private activityMillis = -Infinity;
+  private activeUntilMillis = 0;
   private roundTripMillis = 0;
   private awaitingPong = false;
   /** The ticks since the last input or ping. */
@@ -86,16 +86,12 @@ export class HealthMonitor {
   }
 
   recordActivity(): void {
-    this.activityMillis = performance.now();
+    this.activeUntilMillis = performance.now() + ACTIVITY_WINDOW_MILLIS;
     this.resumeQuickTicks();
   }
 
   isActive(): boolean {
-    return this.getIdleMillis() < ACTIVITY_WINDOW_MILLIS;
-  }
-
-  getIdleMillis(): number {
-    return performance.now() - this.activityMillis;
+    return performance.now() < this.activeUntilMillis;
   }
 
   /** Must follow the start of a request or a download. */

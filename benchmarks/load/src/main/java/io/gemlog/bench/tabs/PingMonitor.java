@@ -46,7 +46,7 @@ final class PingMonitor {
   private long sentBytes;
   private long acknowledgedBytes;
   private long drainedMillis;
-  private long activityMillis = Long.MIN_VALUE / 2;
+  private long activeUntilMillis;
   private long roundTripMillis;
   private boolean awaitingPong;
   private int reportedRequestId;
@@ -84,16 +84,12 @@ final class PingMonitor {
   }
 
   void recordActivity() {
-    activityMillis = getMillis();
+    activeUntilMillis = getMillis() + ACTIVITY_WINDOW_MILLIS;
     resumeQuickTicks();
   }
 
   boolean isActive() {
-    return getIdleMillis() < ACTIVITY_WINDOW_MILLIS;
-  }
-
-  long getIdleMillis() {
-    return getMillis() - activityMillis;
+    return getMillis() < activeUntilMillis;
   }
 
   void resumeQuickTicks() {

@@ -42,9 +42,6 @@ final class TabSocket {
   private static final int SUSPICION = 9;
 
   private static final int SUSPICION_TIMEOUT_MILLIS = 15;
-  private static final int MIN_IDLE_MILLIS = 3000;
-  private static final int IDLE_TIME_DIVISOR = 50;
-  private static final int MAX_IDLE_DELAY_MILLIS = 285;
   private static final int MAX_IN_TRANSIT_BYTES = 4 << 10;
 
   /** A request or a response. Its head has the pseudo-headers. */
@@ -228,7 +225,7 @@ final class TabSocket {
     }
     BooleanSupplier isSilent = main.startSilenceTest();
     loop.schedule(
-        MILLISECONDS.toNanos(main.getSuspicionTimeoutMillis()),
+        MILLISECONDS.toNanos(2 * main.getRoundTripMillis() + SUSPICION_TIMEOUT_MILLIS),
         () -> {
           if (lossReason == null) {
             sendPing(
@@ -244,13 +241,6 @@ final class TabSocket {
             }
           }
         });
-  }
-
-  private long getSuspicionTimeoutMillis() {
-    long idleMillis = findOldestUnansweredId() == 0 ? monitor.getIdleMillis() : 0;
-    return 2 * getRoundTripMillis()
-        + SUSPICION_TIMEOUT_MILLIS
-        + Math.clamp((idleMillis - MIN_IDLE_MILLIS) / IDLE_TIME_DIVISOR, 0, MAX_IDLE_DELAY_MILLIS);
   }
 
   /** {@code handler} must call {@link #setSilenceEndHandler}. */
