@@ -64,6 +64,24 @@ public final class LostViewRules {
     }
   }
 
+  /**
+   * Keeps another reboot from fencing the shards that have continued since a loss. Those that still
+   * await the lost disks keep their fence, which only an operator can then end.
+   */
+  static void forgetLossesOfContinuedShards(ClusterState state) {
+    int shardCount = state.getView().getShardCount();
+    if (hasLostView(state)
+        && RebootRules.listFrozenShards(state).isEmpty()
+        && IntStream.range(0, shardCount)
+            .anyMatch(
+                shard ->
+                    !state.getShardDetails(shard).awaitsLostDisks && hasLostView(state, shard))) {
+      IntStream.range(0, shardCount)
+          .forEach(shard -> state.getShardDetails(shard).forgetLostViews());
+      forgetLosses(state);
+    }
+  }
+
   static void forgetLosses(ClusterState state) {
     state.getView().getServers().forEach(server -> forgetLoss(state, server.id()));
   }

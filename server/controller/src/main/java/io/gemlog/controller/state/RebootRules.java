@@ -61,6 +61,7 @@ public final class RebootRules {
     }
     ClusterView view = state.getView();
     LostViewRules.forgetSettledLosses(state);
+    LostViewRules.forgetLossesOfContinuedShards(state);
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       ShardDetails details = state.getShardDetails(shard);
       // The wait after an earlier reboot continues.
