@@ -37,7 +37,7 @@ With 100 real clients, a pause of all four servers for 2 s caused 0 to 5 changes
 
 ## Costs
 
-A tab that leaves after a ping's timeout needs one more round trip. If no server answers, it reports `offline` after about 10 s instead of 5, and `connecting` meanwhile. A request stays for up to 5 s at an overloaded server that another could have served.
+A tab that leaves after a ping's timeout needs one more round trip. If no server answers, it reports `offline` after about 10 s instead of 5, and `connecting` meanwhile. A request stays for up to 5 s at an overloaded server that another could have served. After a handshake of over a second, a tab lacks hedges and watches for 15 to 30 s, so a pause then costs it 0.3 to 1 s.
 
 ## What remains
 

@@ -1,4 +1,4 @@
-import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { GemlogClient } from "../../client/browser/src/client.js";
 import { FakeServer } from "./fake-server.js";
 
@@ -142,10 +142,10 @@ test("clients return with their subscriptions once their server is ready, and st
   expect([...states]).toEqual(["connected"]);
 });
 
-// A gateway that is far beyond its capacity cannot even accept and close these attempts.
-test.fails(
-  "a client whose handshakes all time out makes at most one in 8 s",
-  async () => {
+describe("a client whose handshakes all time out", () => {
+  let attemptCount: number;
+
+  beforeEach(async () => {
     const countSockets = () => servers.flatMap(({ sockets }) => sockets).length;
     clients.forEach((client) => client.close());
     servers.forEach((server) => (server.handshakeMillis = 600_000));
@@ -153,6 +153,13 @@ test.fails(
     await vi.advanceTimersByTimeAsync(20_000);
     const initialCount = countSockets();
     await vi.advanceTimersByTimeAsync(80_000);
-    expect(countSockets() - initialCount).toBeLessThanOrEqual(10);
-  },
-);
+    attemptCount = countSockets() - initialCount;
+  });
+
+  test("keeps trying", () => expect(attemptCount).toBeGreaterThan(0));
+
+  // A gateway that is far beyond its capacity cannot even accept and close these attempts.
+  test.fails("makes at most one in 8 s", () =>
+    expect(attemptCount).toBeLessThanOrEqual(10),
+  );
+});
