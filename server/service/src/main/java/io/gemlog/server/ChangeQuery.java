@@ -169,6 +169,9 @@ final class ChangeQuery implements ReadCallback, ListingQueue.Listing {
       refuseQuery(RefusalCode.UNAVAILABLE, delay);
     } else if (lineage == null) {
       refuseQuery(RefusalCode.UNAVAILABLE, RecoveryArchiveClient.FETCHING_MESSAGE);
+    } else if (shard.getHistoryMark().equals(HistoryMark.NONE)) {
+      // A position with that mark counts as not started.
+      refuseQuery(RefusalCode.UNAVAILABLE, "shard=" + shard.getShard() + " has no commit yet");
     } else if (!position.isStarted()) {
       return true;
     } else if (!lineage.containsMark(mark) || shard.getSealedLogs().isSalvagedAfter(mark)) {
