@@ -169,6 +169,19 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
     if (exact && mayHaveExpired(expected) && actual.equals(expected.toDeleted())) {
       return;
     }
+    if (exact
+        && mayHaveExpired(expected)
+        && expected.firstEntryNumber() > expected.lastEntryNumber()
+        && actual.createdAfter() == expected.lastEntryNumber()) {
+      // A continued restore creates a log without entries again if it has expired meanwhile.
+      actual =
+          new LogState(
+              actual.exists(),
+              actual.firstEntryNumber(),
+              actual.lastEntryNumber(),
+              actual.properties(),
+              expected.createdAfter());
+    }
     if (LifecycleProperties.hasRetention(expected) && !LogCopier.isBehind(actual, expected)) {
       if (actual.firstEntryNumber() > expected.firstEntryNumber()) {
         actual = actual.withProperties(LogStart.omitKey(actual.properties()));

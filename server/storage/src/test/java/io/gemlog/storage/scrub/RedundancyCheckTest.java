@@ -116,7 +116,7 @@ class RedundancyCheckTest {
   @Test
   @ExpectedToFail(
       value = "without property runs, nothing shows that no update of a property is missing",
-      withExceptions = AssertionError.class)
+      withExceptions = MissingProofError.class)
   void chunkIsRedundantWithoutPropertyRuns() {
     fixture.stop();
     String properties = fixture.listFiles(DataDirectory.PROPERTIES_PREFIX).getFirst();
@@ -125,7 +125,13 @@ class RedundancyCheckTest {
     shard = fixture.storage.openShard(0);
     fixture.waitUntil(() -> !shard.getDamagedRanges().isEmpty());
 
-    assertThat(checkAfterRestoring(changes)).isTrue();
+    if (!checkAfterRestoring(changes)) {
+      throw new MissingProofError();
+    }
+  }
+
+  private static final class MissingProofError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   /** A learner that already has the removed entry would keep it. */

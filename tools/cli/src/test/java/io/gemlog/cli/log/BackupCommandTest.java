@@ -27,6 +27,7 @@ import io.gemlog.cluster.LocalCluster;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import io.gemlog.cluster.TemporaryCluster;
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogCursor;
@@ -80,6 +81,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupCommandTest {
   private static final LogProperties CLOSED = LogProperties.of(Map.of("closed", "true"));
@@ -383,6 +385,44 @@ class BackupCommandTest {
 
     runBackup(target, "restore").assertFailure(1, "log=log/");
     runBackup(target, "restore").assertFailure(1, "log=log/");
+  }
+
+  @Test
+  void restoreContinuesAfterATrimmedLogHasExpired() throws Exception {
+    var ttl = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "1000"));
+    client.appendBatchIf("doc", WriteCondition.NONE, List.of(encode("a")), ttl).join();
+    client.trim("doc", 2).join();
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target = startCluster(1, 1);
+    assertThat(tryRestore(target, /* maxWriteCount= */ 1)).isFalse();
+    // A delete leaves the same state as an expiry.
+    connect(target).delete("doc").join();
+
+    runBackup(target, "restore").assertSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backup omits the properties that reserve a deleted name for its forks",
+      withExceptions = MissingReservationError.class)
+  void restoreKeepsTheReservationOfADeletedSource() throws IOException {
+    var links =
+        LogProperties.of(Map.of(ForkProperties.LINKED, "true", ForkProperties.RESERVED, "true"));
+    client.append("source", encode("a")).join();
+    client.deleteKeeping("source", WriteCondition.NONE, links).join();
+    assertThat(ForkProperties.isLinked(client.getState("source").join())).isTrue();
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target = startCluster(1, 1);
+
+    runBackup(target, "restore").assertSuccess();
+
+    if (!ForkProperties.isLinked(connect(target).getState("source").join())) {
+      throw new MissingReservationError();
+    }
+  }
+
+  private static final class MissingReservationError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   /** A full disk refuses entries, and accepts a fence. */
