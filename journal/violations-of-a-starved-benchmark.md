@@ -2,12 +2,12 @@
 
 - **Found by:** a developer (a model), in one run of `compare-yjs` whose four servers together got a quarter of a core.
 - **Cause:** The checker counted a tab or reader as a violation if its content differed, but also if it was merely incomplete after 20 s in which no tab of its thread had become complete. It then closed the tabs with their unsaved edits, so the readers were incomplete too.
-- **Fix:** A violation is now content that is not in the schedule, a difference between complete documents, or a loaded reader that lacks an acknowledged edit. The rest is `incompleteCount`, which also fails the run. Any load, save or delivery counts as progress, and the timeout is 120 s.
+- **Fix:** A violation is now content that is not in the schedule, a difference between complete documents, or a loaded reader that lacks an acknowledged edit. The rest is `incompleteCount`, which also fails the run. The timeout is unchanged.
 - **Test:** `benchmark-verdicts.test.ts`.
 
 ## Runs
 
-Four servers shared one core of a busy machine, in the last three runs with a busy loop.
+Four servers shared one core of a busy machine, in the last three runs with a busy loop. To see how the runs end, the new checker waited until nothing had completed for 120 s.
 
 | Tabs | Servers, cores | Checker | Save p99, s | Violations | Incomplete |
 |--:|--:|---|--:|--:|--:|

@@ -24,8 +24,6 @@ export class Recorder {
   readonly counts = { errors: 0, reconnections: 0 };
   /** The acknowledged clock of each Yjs client id. */
   readonly savedClocks = new Map<number, number>();
-  /** When a load, save or delivery last completed. */
-  progressMillis = 0;
 
   constructor(
     private readonly startMillis: number,
@@ -39,7 +37,6 @@ export class Recorder {
   /** Counts what completes after the warm-up. */
   recordLatency(name: LatencyName, dueMillis: number): void {
     const nowMillis = this.getElapsedMillis();
-    this.progressMillis = nowMillis;
     if (nowMillis >= this.warmupMillis) {
       this.histograms[name].record(
         Math.max(1, Math.round((nowMillis - dueMillis) * 1000)),

@@ -30,7 +30,7 @@ export class Tab {
       if (!transaction.local) this.recordDeliveries(transaction);
     });
     void this.provider.synced.then(() => {
-      this.syncedMillis = recorder.progressMillis = recorder.getElapsedMillis();
+      this.syncedMillis = recorder.getElapsedMillis();
       if (opening) recorder.recordLatency("open", opening.dueMillis);
     });
     if (opening) this.moveCursor(opening);

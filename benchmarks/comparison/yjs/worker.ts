@@ -17,8 +17,7 @@ export interface WorkerOptions {
   threadCount: number;
 }
 
-/** An overloaded cluster can answer nothing for longer than a client's timeout of 30 s. */
-const PROGRESS_TIMEOUT_MILLIS = 120_000;
+const PROGRESS_TIMEOUT_MILLIS = 20_000;
 const POLL_MILLIS = 20;
 
 const { system, urls, scheduleText, threadIndex, threadCount } =
@@ -72,14 +71,18 @@ function runAction(action: Action): void {
 
 async function waitForResults(tabs: Tab[]): Promise<TabResult[]> {
   let incomplete = tabs;
-  recorder.progressMillis = recorder.getElapsedMillis();
+  let progressMillis = performance.now();
   while (
     incomplete.length > 0 &&
-    recorder.getElapsedMillis() - recorder.progressMillis <
-      PROGRESS_TIMEOUT_MILLIS
+    performance.now() - progressMillis < PROGRESS_TIMEOUT_MILLIS
   ) {
     await sleep(POLL_MILLIS);
-    incomplete = incomplete.filter((tab) => tab.getState() === "incomplete");
+    const remaining = incomplete.filter(
+      (tab) => tab.getState() === "incomplete",
+    );
+    if (remaining.length < incomplete.length)
+      progressMillis = performance.now();
+    incomplete = remaining;
   }
   return tabs.map((tab) => tab.getResult());
 }
