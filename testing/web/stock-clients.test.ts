@@ -453,18 +453,30 @@ describe("a read of 25,000 messages", () => {
   });
 
   // No server can fix these two: see journal/paged-read-of-the-stock-client.md.
-  test.fails("is complete with live: false and paged=true", async () => {
-    const response = await openStream({
-      url: stream.url,
-      params: { paged: "true" },
-      live: false,
-    });
-    expect((await response.json()).length).toBe(values.length);
-  });
+  describe("in one response", () => {
+    let pagedCount: number;
+    let longResult: unknown;
 
-  test.fails("is complete through json with 300,000 messages", async () => {
-    const response = await (await createLongStream()).stream({ live: false });
-    expect((await response.json()).length).toBe(manyValues.length);
+    beforeAll(async () => {
+      const params = { paged: "true" };
+      const paged = await openStream({ url: stream.url, params, live: false });
+      pagedCount = (await paged.json()).length;
+      const long = await (await createLongStream()).stream({ live: false });
+      longResult = await long.json().then(
+        ({ length }) => length,
+        (error: Error) => error.name,
+      );
+      expect([10_000, values.length]).toContain(pagedCount);
+      expect(["RangeError", manyValues.length]).toContain(longResult);
+    });
+
+    test.fails("is complete with live: false and paged=true", () =>
+      expect(pagedCount).toBe(values.length),
+    );
+
+    test.fails("is complete through json with 300,000 messages", () =>
+      expect(longResult).toBe(manyValues.length),
+    );
   });
 
   test("is complete through jsonStream at a length at which json fails", async () => {

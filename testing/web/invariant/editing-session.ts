@@ -42,6 +42,8 @@ export class EditingSession {
   names = ["root"];
   /** The edits that were saved in a cluster that has been replaced. */
   obsoleteMarkers: string[] = [];
+  /** Until a step has stored one, no provider may report one, and a reader needs no check. */
+  hasWrongSnapshot = false;
   /** The markers and subdocuments that a wrong snapshot has inserted. */
   readonly wrongInsertions: string[] = [];
   readonly tabs: Tab[] = [];
@@ -138,14 +140,18 @@ export class EditingSession {
   async waitUntilSaved(tab: Tab): Promise<void> {
     await pollValue(async () => {
       const state = await this.getState(tab);
-      if (state.errorCode === "wrong-snapshot" && !state.hasUnsavedChanges) {
+      if (
+        this.hasWrongSnapshot &&
+        state.errorCode === "wrong-snapshot" &&
+        !state.hasUnsavedChanges
+      ) {
         await this.reloadTab(tab);
       }
       return state;
     }).toMatchObject({ saveState: "saved", isSynced: true });
   }
 
-  /** Runs `action` with a new provider of the backend, once that is `saved` or has failed. */
+  /** Runs `action` with a new provider of the backend, once that has loaded or failed. */
   async withReader<T>(
     name: string,
     action: (provider: GemlogProvider) => T,
@@ -159,15 +165,18 @@ export class EditingSession {
       },
     );
     try {
-      const code = await new Promise((resolve) =>
+      const code = await new Promise((resolve) => {
+        if (!this.hasWrongSnapshot) {
+          provider.on("sync", () => resolve(undefined));
+        }
         provider.on("save-state", ({ state, error }) => {
           const code = error && "code" in error ? error.code : "unavailable";
           if (state === "saved" || code !== "unavailable") {
             resolve(code);
           }
-        }),
-      );
-      return await (code === "wrong-snapshot"
+        });
+      });
+      return await (this.hasWrongSnapshot && code === "wrong-snapshot"
         ? this.withReader(name, action)
         : action(provider));
     } finally {

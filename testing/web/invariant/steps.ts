@@ -150,6 +150,7 @@ export async function storeWrongSnapshot(
     text.insert(text.length, `<${id}>`);
     wrongInsertions.push(`<${id}>`);
   }
+  session.hasWrongSnapshot = true;
   await backend.putSnapshot(
     prefix + name,
     await backend.getLastEntryNumber(prefix + name),
