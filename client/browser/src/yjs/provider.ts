@@ -330,9 +330,12 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
   /** Another tab may have closed with unsaved changes since the last read of IndexedDB. */
   private async flushRecords(): Promise<void> {
     const logs = (await this.store?.restorer.readRecords()) ?? [];
-    for (const log of logs.filter((log) => log !== this.log)) {
-      await this.tracker.findCallbacks(log)?.readRecords();
-    }
+    // Concurrent reads share one scan of the database.
+    await Promise.all(
+      logs
+        .filter((log) => log !== this.log)
+        .map(async (log) => this.tracker.findCallbacks(log)?.readRecords()),
+    );
     if (logs.length > 0 && !this.finalError) {
       await this.flushTree();
     }
