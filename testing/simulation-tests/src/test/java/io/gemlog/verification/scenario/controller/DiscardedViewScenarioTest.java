@@ -26,7 +26,7 @@ final class DiscardedViewScenarioTest extends DiskExchangeScenario {
   @Test
   @ExpectedToFail(
       value = "the adopted view lacks the registration, and a process registers only once",
-      withExceptions = AssertionError.class)
+      withExceptions = SupersededServerError.class)
   void serverThatRegisteredAfterTheRollbackSurvivesTheForcedRecovery() {
     powerOff(backup2, spare);
     for (int count = 0; count < 3; count++) {
@@ -44,7 +44,15 @@ final class DiscardedViewScenarioTest extends DiskExchangeScenario {
     awaitResult(cluster.getAdmin().forceRecovery());
     runFor(ofSeconds(10));
 
+    if (String.valueOf(process.getFailure()).contains("was superseded")) {
+      throw new SupersededServerError();
+    }
     assertThat(process.getFailure()).isNull();
+  }
+
+  /** Tells the open bug from a failure of the setup. */
+  private static final class SupersededServerError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   @Test

@@ -59,13 +59,22 @@ final class RetryCopyCountScenarioTest extends ShardScenario {
   @Test
   @ExpectedToFail(
       value = "a receipt does not record the copy count of its commit",
-      withExceptions = AssertionError.class)
+      withExceptions = LowCopyCountError.class)
   void retryOfAWriteThatThePreviousPrimaryCommittedReportsThreeCopies() {
     addWitness();
     var append = appendWithLostResponse();
     replacePrimary();
 
-    assertThat(awaitRetry(append).copyCount()).isEqualTo(3);
+    int copyCount = awaitRetry(append).copyCount();
+    if (copyCount == 2) {
+      throw new LowCopyCountError();
+    }
+    assertThat(copyCount).isEqualTo(3);
+  }
+
+  /** Tells the open bug from a failure of the setup. */
+  private static final class LowCopyCountError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   private void addWitness() {

@@ -16,6 +16,7 @@ import io.gemlog.verification.scenario.ClusterScenario;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** As in {@link RestartingWitnessScenarioTest}, but {@code min-replicas} needs the witness. */
@@ -45,7 +46,10 @@ final class RequiredWitnessScenarioTest extends ClusterScenario {
       appends.add(client.append("log", encode("a")));
       runFor(ofSeconds(2));
     }
-    assertThat(appends.getFirst()).isCompleted();
+    // The incarnation that was a member counts towards the limit.
+    assertThat(appends.subList(0, MAX_SEGMENT_COUNT - 1))
+        .allMatch(append -> append.state() == Future.State.SUCCESS);
+    assertThat(appends.subList(MAX_SEGMENT_COUNT - 1, appends.size())).noneMatch(Future::isDone);
 
     Segments segments = new Segments(DiskImage.open(restarting).orElseThrow().storage(), 1 << 20);
     assertThat(segments.getRanges(cluster.getMonitor().getShardOf("log").shard()))
