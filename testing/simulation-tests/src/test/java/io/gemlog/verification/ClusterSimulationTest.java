@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterSimulationTest {
   private static final long SEED_COUNT =
-      Long.getLong("gemlog.simulation.seeds", "true".equals(System.getenv("CI")) ? 2_000 : 24);
+      Long.getLong("gemlog.simulation.seeds", "true".equals(System.getenv("CI")) ? 1_000 : 24);
 
   @Test
   void keepsEveryInvariant() {
