@@ -8,4 +8,4 @@
 - **Cost:** One small message to each peer, at most every 2.25 s. A real pause in the next 60 ms is noticed later by the announced time.
 - **Test:** That test. It counted removals, which a suspension also is, and now counts verdicts of slowness. It was run only in the simulator.
 
-With the fix, the save p99 in the 2 s after the first second rises by 1% to 17% at 40 kB/s, over 14 seeds. That case has its limit of 25% again. At 30 kB/s it was -2% to 32% over six. At 25 kB/s it is 33% to 65% in six of eight, which is now the expected failure. These were not compared with the same seeds before the fix.
+With the fix, the save p99 in the 2 s after the first second rises by 1% to 17% at 40 kB/s, over 14 seeds. That case has its limit of 25% again. At 30 kB/s it was -2% to 32% over six. At 25 kB/s it is 33% to 65% in six of eight. The expected failure has both rates, and watches each for 20 s more. These were not compared with the same seeds before the fix.

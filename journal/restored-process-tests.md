@@ -19,6 +19,16 @@ With the defaults and no other change, all fourteen passed a first run on five c
 
 `ConnectionLimitsAcceptanceTest` keeps the long timeouts. It expects particular refusals from one primary, whose heap of 192 MiB it fills. It passed one run with the defaults, but a moved primary would make it hang. `LimitSweepTest` overloads servers under the defaults.
 
+## What a review found weaker
+
+An independent reviewer (a model) read the changes, and found three:
+
+| Test | It would have missed | Now |
+|---|---|---|
+| Decommissioning a dead server | A command that returns before the copy, since the test waited for three members | The former spare must be a member at once |
+| `admin wait`, `admin describe` | An early return, and a witness on a healthy cluster | `QuietClusterCommandsTest` has the old assertions, with the long timeouts |
+| The descriptor limit | Two short appends in each of 20 rounds | Two in all |
+
 ## Two bugs of `bench failure --timeline`
 
 - A needless suspension just before the fault left the faulty server without primaries, and the timeline without a takeover. The fault now waits until that server has one.

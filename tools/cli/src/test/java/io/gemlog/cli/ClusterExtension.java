@@ -59,8 +59,8 @@ public final class ClusterExtension
 
   /**
    * Returns options under which neither a drill nor a stall of a busy machine removes a member, for
-   * a test whose requests must reach one primary throughout. Another test must cover its subject
-   * under the default settings. A killed server is still removed at once.
+   * a test that needs a placement to last. Another test must cover its subject under the default
+   * settings. A killed server is still removed at once.
    */
   public static LaunchOptions createStallTolerantOptions() {
     LaunchOptions options = new LaunchOptions();

@@ -47,9 +47,14 @@ final class DescriptorLimitAcceptanceTest {
         connections.add(RawConnection.open(server.getAddress()));
       }
 
+      long lastNumber = 0;
       for (int index = 0; index < 20; index++) {
-        CLUSTER.appendWithThreeCopies("log", () -> client.append("log", new byte[1 << 20]));
+        lastNumber =
+            CLUSTER
+                .appendWithThreeCopies("log", () -> client.append("log", new byte[1 << 20]))
+                .lastEntryNumber();
       }
+      assertThat(lastNumber - 20).as("appends repeated after a stall").isLessThanOrEqualTo(2);
     } finally {
       for (RawConnection connection : connections) {
         connection.close();

@@ -18,14 +18,12 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class SealedForkAcceptanceTest {
   private static final String SHARD = String.valueOf(LogName.of("doc").getRangeIndex(120));
 
-  @RegisterExtension
-  static final ClusterExtension CLUSTER =
-      new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
+  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
 
   @Test
   void httpDeleteReturnsTheNameToService() throws IOException, InterruptedException {
     CLUSTER.runCommand("append", "doc", "on three disks").assertSuccess();
-    List<LocalNode> members = CLUSTER.getMembers("doc");
+    List<LocalNode> members = CLUSTER.waitForThreeMembers("doc");
     try (HttpClient client = HttpClient.newHttpClient()) {
       HttpApi api = new HttpApi(client, members.getFirst().getHttpUrl());
       assertThat(
@@ -33,6 +31,7 @@ final class SealedForkAcceptanceTest {
                   .statusCode())
           .isEqualTo(201);
     }
+    members = CLUSTER.waitForThreeMembers("doc");
     salvageAfterALoss(members.getFirst(), members.subList(1, 3));
 
     try (HttpClient client = HttpClient.newHttpClient()) {

@@ -8,6 +8,7 @@ import io.gemlog.cluster.LaunchOptions;
 import io.gemlog.cluster.LocalNode;
 import io.gemlog.cluster.NodeId;
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,12 +32,16 @@ final class DeadServerDecommissionTest {
         client.append("log", entry).join();
       }
     }
-    LocalNode server = CLUSTER.waitForThreeMembers("log").getLast();
+    List<LocalNode> members = CLUSTER.waitForThreeMembers("log");
+    List<Integer> memberIds = members.stream().map(member -> member.getId().number()).toList();
+    LocalNode server = members.getLast();
     server.kill();
 
     CLUSTER.runCommand("admin", "decommission", server.getId().toString(), "--yes").assertSuccess();
 
-    assertThat(CLUSTER.getConfiguration("log").involvesServer(server.getId().number())).isFalse();
+    assertThat(CLUSTER.getMembers("log"))
+        .as("the former spare has its copy")
+        .anyMatch(member -> !memberIds.contains(member.getId().number()));
     assertThat(CLUSTER.waitForThreeMembers("log"))
         .map(LocalNode::getId)
         .doesNotContain(server.getId());

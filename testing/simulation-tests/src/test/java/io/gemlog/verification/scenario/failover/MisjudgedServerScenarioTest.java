@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.failover;
 
+import static io.gemlog.verification.scenario.failover.MisjudgmentError.checkJudgment;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,18 +32,18 @@ final class MisjudgedServerScenarioTest extends TimedLoadScenario {
   @Test
   @ExpectedToFail(
       value = "an unannounced pause cannot be told from a failure",
-      withExceptions = AssertionError.class)
+      withExceptions = MisjudgmentError.class)
   void briefPauseSuspendsNobody() {
     first.getMachine().stallCpu(ofMillis(40));
     runFor(ofSeconds(1));
 
-    assertThat(removedServerIds).isEmpty();
+    checkJudgment(() -> assertThat(removedServerIds).isEmpty());
   }
 
   @Test
   @ExpectedToFail(
       value = "retransmissions on several links look like one server's silence",
-      withExceptions = AssertionError.class)
+      withExceptions = MisjudgmentError.class)
   void lossOnAllLinksSuspendsNobody() {
     for (int percent = 5; percent < 10; percent++) {
       TimedLoadScenario scenario =
@@ -50,14 +51,14 @@ final class MisjudgedServerScenarioTest extends TimedLoadScenario {
       scenario.setPacketLossOfAllServers(percent / 100.0);
       scenario.runFor(ofSeconds(2));
 
-      assertThat(scenario.removedServerIds).isEmpty();
+      checkJudgment(() -> assertThat(scenario.removedServerIds).isEmpty());
     }
   }
 
   @Test
   @ExpectedToFail(
       value = "a shard lacks at most one slow member",
-      withExceptions = AssertionError.class)
+      withExceptions = MisjudgmentError.class)
   void secondSlowServerStopsMatteringWithinOneSecond() {
     delayOutput(first, ofMillis(50));
     runFor(ofSeconds(1));
@@ -73,7 +74,7 @@ final class MisjudgedServerScenarioTest extends TimedLoadScenario {
   @Test
   @ExpectedToFail(
       value = "a delay below slow-peer-delay is tolerated",
-      withExceptions = AssertionError.class)
+      withExceptions = MisjudgmentError.class)
   void delayOf30MillisStopsMatteringWithinOneSecond() {
     delayOutput(first, ofMillis(30));
 
@@ -88,6 +89,7 @@ final class MisjudgedServerScenarioTest extends TimedLoadScenario {
 
   private void assertLatencyRecoversWithinOneSecond() {
     runFor(ofSeconds(1));
-    assertThat(measureAppends(ofSeconds(2)).getLatency(99)).isLessThan(maxP99);
+    Duration p99 = measureAppends(ofSeconds(2)).getLatency(99);
+    checkJudgment(() -> assertThat(p99).isLessThan(maxP99));
   }
 }

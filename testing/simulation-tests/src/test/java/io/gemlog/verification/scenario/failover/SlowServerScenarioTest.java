@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.failover;
 
+import static io.gemlog.verification.scenario.failover.MisjudgmentError.checkJudgment;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,13 +112,18 @@ class SlowServerScenarioTest extends TimedLoadScenario {
     assertThat(removedServerIds).containsExactly(FAULTY_ID);
   }
 
-  /** The p99 rises by 30% to 65% while it is a backup, against a limit of 25%. */
+  /** The p99 rises by up to 65% while it is a backup, against a limit of 25%. */
   @Test
   @ExpectedToFail(
       value = "the server stays a backup, and its heartbeats and probes delay its acknowledgments",
-      withExceptions = AssertionError.class)
+      withExceptions = MisjudgmentError.class)
   void lowBandwidthStopsMatteringWithinOneSecond() {
-    network.limitBandwidth(faulty, /* bytesPerSecond= */ 25_000);
+    assertBandwidthStopsMattering(/* bytesPerSecond= */ 30_000);
+    new SlowServerScenarioTest().assertBandwidthStopsMattering(/* bytesPerSecond= */ 25_000);
+  }
+
+  private void assertBandwidthStopsMattering(int bytesPerSecond) {
+    network.limitBandwidth(faulty, bytesPerSecond);
 
     assertExcludedAfterOneSecond();
     for (int count = 0; count < 10; count++) {
@@ -192,7 +198,7 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   @Test
   @ExpectedToFail(
       value = "a peer that is overdue for an eleventh of the time accumulates no overdue time",
-      withExceptions = AssertionError.class)
+      withExceptions = MisjudgmentError.class)
   void lossOfOnePercentStopsMattering() {
     losePacketsWithFastRetransmit(0.01);
 
@@ -302,8 +308,11 @@ class SlowServerScenarioTest extends TimedLoadScenario {
   }
 
   private void assertOnlyFaultyServerIsExcluded(Measurement later) {
-    assertThat(later.getLatency(99)).isLessThan(baselineP99.multipliedBy(5).dividedBy(4));
     assertThat(later.getMinCopyCount()).isEqualTo(3);
+    assertThat(removedServerIds).isSubsetOf(FAULTY_ID);
+    checkJudgment(
+        () ->
+            assertThat(later.getLatency(99)).isLessThan(baselineP99.multipliedBy(5).dividedBy(4)));
     assertThat(removedServerIds).containsExactly(FAULTY_ID);
   }
 
