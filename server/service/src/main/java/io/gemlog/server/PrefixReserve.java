@@ -7,7 +7,7 @@ import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.cluster.IndexSpace;
 import io.gemlog.protocol.cluster.ShardConfiguration;
-import io.gemlog.storage.index.LogIndex;
+import io.gemlog.storage.ShardStorage;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -37,9 +37,9 @@ final class PrefixReserve {
   /** Returns the most that a log in {@code state} takes of an index. */
   static long estimateBytes(LogState state) {
     LogProperties summary = PropertySummary.summarizeProperties(state.properties());
-    return (long) LogIndex.MAX_BYTES_PER_LOG
+    return (long) ShardStorage.INDEX_BYTES_PER_LOG
         + (summary.isEmpty() ? 0 : SUMMARY_BYTES + summary.estimateBytes())
-        + (LifecycleProperties.needsTimer(state) ? LogIndex.TIMER_BYTES : 0);
+        + (LifecycleProperties.needsTimer(state) ? ShardStorage.INDEX_BYTES_PER_TIMER : 0);
   }
 
   /** A name without a prefix belongs to no tenant, and has no share. */

@@ -12,6 +12,7 @@ import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.storage.index.LogIndex;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * records into uncommitted ones again, but it keeps every record through the durable sequence.
  */
 public interface ShardStorage extends RecordLog {
+  /** What each log counts against {@code log-index-size}. */
+  int INDEX_BYTES_PER_LOG = LogIndex.MAX_BYTES_PER_LOG;
+
+  /** What a TTL, an expiry time or a retention adds to that. */
+  int INDEX_BYTES_PER_TIMER = LogIndex.TIMER_BYTES;
+
   /** Receives the result of a query on the event loop; at once, if memory suffices to serve it. */
   interface Callback<T> {
     void onResult(T result);
