@@ -180,6 +180,8 @@ One entry for each design decision, with the options, their measurements and the
 - [Checking durability per append](durability-checks.md)
 - [Review of changes to fault tests](fault-test-review.md)
 - [Review of the tests that 0.3.0 replaced](review-of-replaced-tests.md)
+- [Tests of real processes with the default timeouts](restored-process-tests.md)
+- [Fault scenarios at their earlier strictness](restored-scenarios.md)
 - [Focused random scenarios](focused-scenarios.md)
 - [The limit sweep](limit-sweep.md)
 - [Published failures as scenarios](published-failures.md)
