@@ -29,7 +29,18 @@
 
 The first saves after an open from an editor's snapshot wait for the check, which reads the entries since the confirmed snapshot. Deliveries do not wait. A document that opens from a confirmed snapshot or without any has no check.
 
-In Chromium, with 260,000 edits that were never compacted, an edit directly after the open was saved after 4.9 to 7.5 s. From a confirmed snapshot it took 76 to 302 ms. Both are five runs at a load average of 120 on 32 cores.
+Chromium opened a generated document of 260,000 edits, three times alternately with 0.3.0, at a load average of 45 to 180 on 32 cores. Each figure is the median of three, in milliseconds. The new version includes this release's other fixes.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Open from a confirmed snapshot | 216, 339, 331 | 442, 211, 391 |
+| The first save after it | 25, 39, 45 | 55, 38, 77 |
+| Open from an editor's snapshot, never compacted | 200, 214, 240 | 236, 190, 368 |
+| The first save after it | 22, 42, 28 | **4,696, 4,845, 6,206** |
+| CPU of the main thread after that open | 14, 16, 12 | 3,311, 3,685, 3,723 |
+| CPU of the main thread for a keystroke and its `flush()` | 1.6, 2.1, 2.1 | 2.6, 2.3, 2.9 |
+
+The opens differ by more between runs than between versions. The last row includes the [read of IndexedDB](yjs-flush-after-a-closed-tab.md) in each `flush()`, which was not measured by itself.
 
 While a document has wrong content, each edit takes time in proportion to the document's size.
 
