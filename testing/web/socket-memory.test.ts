@@ -1,13 +1,7 @@
 import { once } from "node:events";
+import { connect } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
-import {
-  afterAll,
-  beforeAll,
-  describe,
-  expect,
-  onTestFinished,
-  test,
-} from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { encodeRequest } from "../../client/browser/src/connection.js";
 import { dialServers } from "../../client/browser/src/dial.js";
@@ -108,29 +102,54 @@ test.each([
   },
 );
 
-describe("700 sockets without a request, each within a message of 16 KiB", () => {
-  const sockets: WebSocket[] = [];
+const PARTIAL_BYTES = 16_000;
+const HTTP2_PREFACE = Buffer.from(
+  "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0",
+);
+/** The start of a HEADERS frame of 16 KiB on stream 1. */
+const HTTP2_FRAME_HEADER = Buffer.from([0, 0x40, 0, 1, 4, 0, 0, 0, 1]);
 
-  beforeAll(async () => {
+/** Each returns a test of whether its connection is open. */
+const PARTIAL_SENDERS = {
+  async WebSocket() {
+    const socket = new WebSocket(`${httpUrl}/v1/socket`).on("error", () => {});
+    onTestFinished(() => socket.terminate());
+    await once(socket, "message");
+    socket.send(new Uint8Array(PARTIAL_BYTES), { fin: false });
+    return () => socket.readyState === WebSocket.OPEN;
+  },
+  async "HTTP/2"() {
+    const { hostname, port } = new URL(httpUrl);
+    const socket = connect(Number(port), hostname).on("error", () => {});
+    onTestFinished(() => void socket.destroy());
+    socket.write(HTTP2_PREFACE);
+    await once(socket, "data");
+    socket.write(
+      Buffer.concat([HTTP2_FRAME_HEADER, Buffer.alloc(PARTIAL_BYTES)]),
+    );
+    return () => !socket.destroyed;
+  },
+};
+
+test.each(["WebSocket", "HTTP/2"] as const)(
+  "incomplete %s input gets a quarter of http-buffer-size, and other sockets stay open",
+  async (protocol) => {
+    const idle = new WebSocket(`${httpUrl}/v1/socket`);
+    onTestFinished(() => idle.terminate());
+    await once(idle, "message");
+    const openTests: (() => boolean)[] = [];
     for (let count = 0; count < 700; count++) {
-      const socket = new WebSocket(`${httpUrl}/v1/socket`);
-      sockets.push(socket);
-      await once(socket, "message");
-      socket.send(new Uint8Array(16 << 10), { fin: false });
+      openTests.push(await PARTIAL_SENDERS[protocol]());
     }
-    await sleep(500);
-  }, TIMEOUT_MILLIS);
 
-  afterAll(() => sockets.forEach((socket) => socket.terminate()));
-
-  // Incomplete HTTP/2 frames and TLS records are not charged either.
-  test.fails(
-    "get at most a quarter of http-buffer-size, like incomplete heads",
-    () => {
-      const openCount = sockets.filter(
-        ({ readyState }) => readyState === WebSocket.OPEN,
-      ).length;
-      expect(openCount * (16 << 10)).toBeLessThanOrEqual(8 << 20);
-    },
-  );
-});
+    await expect
+      .poll(
+        () => openTests.filter((isOpen) => isOpen()).length * PARTIAL_BYTES,
+        { timeout: 20_000 },
+      )
+      .toBeLessThanOrEqual(8 << 20);
+    expect(openTests.at(-1)!()).toBe(true);
+    expect(idle.readyState).toBe(WebSocket.OPEN);
+  },
+  TIMEOUT_MILLIS,
+);

@@ -33,6 +33,7 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
   /** When the connection closes, if no stream is open then or it has an admission refusal. */
   private long deadlineNanos;
 
+  private long headCount;
   private long goAwayNanos;
   private long windowDeadlineNanos;
 
@@ -66,6 +67,7 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
       int padding,
       boolean endOfStream)
       throws Http2Exception {
+    headCount++;
     Http2Stream stream = codec.connection().stream(streamId);
     Http2Exchange exchange = stream.getProperty(exchangeKey);
     if (exchange == null) { // Otherwise these are trailers.
@@ -154,6 +156,16 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
       sendGoAway(codec.connection().remote().lastStreamCreated());
       context.channel().close();
     }
+  }
+
+  @Override
+  public boolean hasOpenRequest() {
+    return codec.connection().numActiveStreams() > 0;
+  }
+
+  @Override
+  public long getMessageCount() {
+    return headCount;
   }
 
   @Override

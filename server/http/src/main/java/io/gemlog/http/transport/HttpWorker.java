@@ -176,7 +176,7 @@ final class HttpWorker {
     if (refusal != null && !evictIncompleteSender()) {
       connection.refuseAdmission(refusal);
     }
-    ChannelPipeline pipeline = channel.pipeline();
+    ChannelPipeline pipeline = channel.pipeline().addLast(new PartialInputMeter(incompleteHeads));
     if (credentials != null) {
       pipeline.addLast(createTlsHandler(credentials, connection));
     }
@@ -220,6 +220,10 @@ final class HttpWorker {
     channel.pipeline().remove(Http1Connection.class).releaseChannel();
     channel.pipeline().remove(RequestDecoder.class);
     HttpConnection installed = installer.get();
+    PartialInputMeter meter = channel.pipeline().get(PartialInputMeter.class);
+    if (meter != null) { // A closed channel has no handlers.
+      meter.setConnection(installed);
+    }
     if (watchedConnections.remove(connections.replace(channel, installed))) {
       watchedConnections.add(installed);
       if (installed instanceof SocketConnection socket) {

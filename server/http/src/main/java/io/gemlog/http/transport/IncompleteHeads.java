@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Bounds the memory of the large HTTP/1.1 heads that are still arriving, which nobody has
+ * Bounds the memory of the large heads and messages that are still arriving, which nobody has
  * authenticated. Beyond the limit it closes the oldest, so new requests pass. Owned by the loop.
  */
 final class IncompleteHeads {

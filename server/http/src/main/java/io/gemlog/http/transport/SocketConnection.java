@@ -51,6 +51,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final Set<SocketExchange> uploads = new HashSet<>();
 
   private long idleDeadlineNanos;
+  private long messageCount;
   private long nextWaitReportNanos = Long.MIN_VALUE;
   private boolean drainAnnounced;
 
@@ -88,6 +89,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   private void handleMessage(SocketMessage message) {
+    messageCount++;
     switch (message.kind()) {
       case PING -> {
         reportWaits();
@@ -236,6 +238,16 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       }
       case CLOSE -> channel.close();
     }
+  }
+
+  @Override
+  public boolean hasOpenRequest() {
+    return !exchanges.isEmpty();
+  }
+
+  @Override
+  public long getMessageCount() {
+    return messageCount;
   }
 
   @Override
