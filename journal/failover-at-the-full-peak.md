@@ -50,6 +50,19 @@ One figure for each run of `99bf7eec`, in ms. The runs of one variant differ by 
 - **The leader's rehearsal.** Planning the first suspension took 9 to 12 ms in three of five runs, and 1 to 3 ms in all since the leader plans 32 and discards them.
 - **Priorities** were not timed alone. Without [cheaper requests](request-cost.md), five servers lacked the capacity for any order.
 
+## The cost of the later fixes
+
+`f8364a9e` has about 70 commits of bug fixes after `c7d2ed5d`. Each alternated with 0.3.0 on an idle VM, some hours apart, and they did not alternate with each other. 0.3.0 itself differs between the series by more than they do, so no cost is visible, and a small one cannot be excluded. In ms; † marks a run whose host withheld over 5% of its CPU time.
+
+| Build | Longest save | In the return | Failed saves | Other failed operations |
+|---|---|---|---|---|
+| `c7d2ed5d` | 290†, 132, 141 | 216, 226, 274 | 0, 0, 0 | 17,495, 0, 0 |
+| 0.3.0 beside it | 8,100†, 1,316†, 1,130 | 7,365, 7,227, 3,097 | 9,236, 41,032, 18,985 | 308,846, 526,886, 320,209 |
+| `f8364a9e` | 185, 108, 101 | 173, 410, 351 | 0, 0, 0 | 28,594, 0, 0 |
+| 0.3.0 beside it | 998, 417, 185 | 1,721, 2,942, 643 | 1,372, 6,626, 0 | 129,978, 277,524, 0 |
+
+The 28,594 were rejections by the client's overload limit, although no read took over 2.9 s. Which of its rules applied was not traced.
+
 ## Checks
 
 An independent tester of saturation (a model) ran 12 clusters through 91 faults, with up to three partitions, TLS and 300 clients. It checked 18.8 million acknowledged appends, 45 million reads and 95 million deliveries, and found no wrong answer. It cut no power, and only one run had a real disk. An independent reviewer (a model) found seven changed tests less strict than before, and each was tightened again.

@@ -25,7 +25,7 @@ Detection was not late, and page faults were not the cause. Three changes each g
 - A server of one core has the low thresholds again.
 - It lowers C1 to nice 10 once its gateway has been busy for 15 s. From the start, that [left a saturated core in the interpreter](single-core-servers.md#the-compilers).
 
-A second series of six runs each had the low thresholds and the later move of idle viewers, and decided on C1. A script set the priority of both compilers there, so the server's own trigger has not been timed.
+A second series of six runs each had the low thresholds and the later move of idle viewers, and decided on C1. A script set the priority of both compilers there, so that series did not time the server's own trigger. Six later runs of `f8364a9e`, which has it and moves idle viewers at once, took 123 to 176 ms, against 98 to 171 for 0.3.0.
 
 | Variant | Longest save | Longest delivery |
 |---|---|---|
