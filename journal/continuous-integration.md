@@ -54,6 +54,10 @@ A pause target of 5 s with eight collector threads changed nothing for 32 parall
 
 `ReplicaAudit` directly follows `admin accept-loss`, which permits the shard's split. If the controllers decided one just then, the audit would open a child that the members had not stored, and report a loss. No seed is known to have done so. Waiting for convergence would not exclude it, and would let a member catch up unnoticed. The audit now reads the parent for a split of the last 2 s; `UnstoredSplitScenarioTest` shows the state.
 
+## Two cores
+
+`./mvnw verify` of `8f88f5e8` ran on two cores that other builds shared, and took 95 minutes. One test failed: `SalvageAcceptanceTest` waited for exactly 80 blocked shards until its timeout. That count needs an even placement of the primaries, which the test did not await. It now does, but we did not confirm that this was the cause.
+
 ## Half of the seeds
 
 The limit for a run is 15 minutes, and three runs took 785 to 1,033 s before the restored fault tests were added. The machine is saturated throughout, so no order of the steps helps. The 2,000 seeds took 5,700 s of CPU time, and ended 160 s after the other tests. The compilers of the short-lived nodes take about a quarter of the machine, but other options would not test the defaults. CI now runs seeds 0 to 999. No seed was failing, and a change of the protocol still needs new ones by hand.
