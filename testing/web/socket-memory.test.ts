@@ -25,25 +25,33 @@ beforeAll(async () => {
 
 afterAll(() => cluster?.remove());
 
+/** Starts six uploads of the largest entry, each on its own connection, and returns their statuses. */
+async function startLargestUploads(prefix: string) {
+  const { signal } = new AbortController();
+  const options = {
+    timeoutMillis: TIMEOUT_MILLIS,
+    timeoutFactor: Infinity,
+    signal,
+  };
+  const connections = await Promise.all(
+    Array.from({ length: 6 }, () => dialServers([httpUrl], options)),
+  );
+  return connections.map(async (connection, index) => {
+    onTestFinished(() => connection.close("the test has ended"));
+    const request = {
+      method: "POST" as const,
+      target: `/v1/stream/${prefix}${index}?absent=empty`,
+      headers: { "content-type": "application/octet-stream" },
+      body: new Uint8Array(ENTRY_BYTES),
+    };
+    return (await connection.sendRequest(request, signal))?.status;
+  });
+}
+
 test(
   "bodies beyond http-buffer-size wait, and need no retry",
   async () => {
-    const { signal } = new AbortController();
-    const statuses = Array.from({ length: 6 }, async (_, index) => {
-      const connection = await dialServers([httpUrl], {
-        timeoutMillis: TIMEOUT_MILLIS,
-        timeoutFactor: Infinity,
-        signal,
-      });
-      onTestFinished(() => connection.close("the test has ended"));
-      const request = {
-        method: "POST" as const,
-        target: `/v1/stream/${index}?absent=empty`,
-        headers: { "content-type": "application/octet-stream" },
-        body: new Uint8Array(ENTRY_BYTES),
-      };
-      return (await connection.sendRequest(request, signal))?.status;
-    });
+    const statuses = await startLargestUploads("");
     expect(await Promise.all(statuses)).toEqual(Array(6).fill(204));
   },
   TIMEOUT_MILLIS,
@@ -150,6 +158,19 @@ test.each(["WebSocket", "HTTP/2"] as const)(
       .toBeLessThanOrEqual(8 << 20);
     expect(openTests.at(-1)!()).toBe(true);
     expect(idle.readyState).toBe(WebSocket.OPEN);
+  },
+  TIMEOUT_MILLIS,
+);
+
+// The last test, since the pause removes the server from its shards.
+test(
+  "a pause of the server during a shortage is not blamed on the senders",
+  async () => {
+    const [server] = await cluster.getServers();
+    const statuses = await startLargestUploads("paused-");
+    await sleep(100);
+    await cluster.pauseServer(server, () => sleep(2500));
+    expect(await Promise.all(statuses)).not.toContain(408);
   },
   TIMEOUT_MILLIS,
 );

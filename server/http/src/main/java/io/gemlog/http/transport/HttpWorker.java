@@ -91,6 +91,10 @@ final class HttpWorker {
   private boolean connectionsExhausted;
   private boolean resourcesShort;
 
+  // When the deadlines were last enforced, and when that was last late.
+  private long sweepNanos;
+  private long pauseEndNanos;
+
   HttpWorker(
       NettyRuntime runtime,
       Settings settings,
@@ -128,6 +132,8 @@ final class HttpWorker {
     this.idleTimeoutNanos = settings.get(HttpSettings.IDLE_TIMEOUT);
     this.connectionLimit = limits.connections();
     this.streamLimit = limits.streams();
+    this.sweepNanos = runtime.getNanoTime();
+    this.pauseEndNanos = sweepNanos - SHORTAGE_TIMEOUT_NANOS;
     runtime.execute(() -> runtime.scheduleRepeatedly(SWEEP_INTERVAL_NANOS, this::enforceDeadlines));
   }
 
@@ -243,7 +249,15 @@ final class HttpWorker {
     long nowNanos = getNanoTime();
     long shortageCount = budget.getShortageCount();
     resourcesShort = connectionsExhausted || shortageCount > seenShortageCount;
-    long transferCutoffNanos = getCutoffNanos(transferTimeoutNanos, resourcesShort);
+    if (nowNanos - sweepNanos > 2 * SWEEP_INTERVAL_NANOS) {
+      pauseEndNanos = nowNanos;
+    }
+    sweepNanos = nowNanos;
+    // No transfer can progress while this loop pauses, so the short timeout starts again after it.
+    long transferCutoffNanos =
+        getCutoffNanos(
+            transferTimeoutNanos,
+            resourcesShort && nowNanos - pauseEndNanos >= SHORTAGE_TIMEOUT_NANOS);
     long idleCutoffNanos = getCutoffNanos(idleTimeoutNanos, connectionsExhausted);
     seenShortageCount = shortageCount;
     List<HttpConnection> swept =
