@@ -18,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -44,35 +45,40 @@ class HttpTransportTest {
       throws IOException {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST));
         HttpTransport transport = new HttpTransport(List.of())) {
+      AtomicBoolean requestReceived = new AtomicBoolean();
       Thread.startVirtualThread(
           () -> {
             while (!server.isClosed()) {
-              new FutureTask<>(() -> sendHeadOnly(server, responseHead)).run();
+              new FutureTask<>(() -> sendHeadOnly(server, responseHead, requestReceived)).run();
             }
           });
       URI uri = URI.create("http://" + HOST + ":" + server.getLocalPort() + "/");
       HttpRequest request = HttpRequest.newBuilder(uri).version(version).build();
 
-      // Loading the classes for the first connection can exceed its timeout.
+      // Loading the classes for the first connection can exceed its timeout. The checker
+      // records a ConnectException as a rejection, so it must never follow a sent request.
       Throwable failure;
       do {
         failure = catchThrowable(() -> transport.sendGet(request, BodySubscribers.ofString(UTF_8)));
-      } while (failure instanceof ConnectException);
+      } while (failure instanceof ConnectException && !requestReceived.get());
 
       assertThat(failure)
           .isInstanceOf(IOException.class)
+          .isNotInstanceOf(ConnectException.class)
           .hasCauseInstanceOf(TimeoutException.class);
     }
   }
 
   /** Keeps the connection open until the client closes it. */
-  private static long sendHeadOnly(ServerSocket server, byte[] responseHead) throws IOException {
+  private static long sendHeadOnly(
+      ServerSocket server, byte[] responseHead, AtomicBoolean requestReceived) throws IOException {
     try (Socket connection = server.accept()) {
       // Waits for the request's host, which is too short for HPACK to compress.
       StringBuilder received = new StringBuilder();
       while (received.indexOf(HOST) < 0) {
         received.append((char) connection.getInputStream().readNBytes(1)[0]);
       }
+      requestReceived.set(true);
       connection.getOutputStream().write(responseHead);
       return connection.getInputStream().transferTo(OutputStream.nullOutputStream());
     }

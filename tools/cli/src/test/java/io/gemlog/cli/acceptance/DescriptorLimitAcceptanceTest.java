@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -26,14 +27,35 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class DescriptorLimitAcceptanceTest {
   private static final int DESCRIPTOR_LIMIT = 1024;
 
-  @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
+  @Nested
+  final class DefaultTimeouts {
+    @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3, 1);
 
-  @Test
-  void idleConnectionsLeaveDescriptorsForNewSegments() throws IOException, InterruptedException {
-    LocalNode server = CLUSTER.getCluster().getServer(1);
-    restartWithLimit(server);
+    @Test
+    void idleConnectionsLeaveDescriptorsForNewSegments() throws IOException, InterruptedException {
+      appendBesideIdleConnections(CLUSTER, /* maxRepeatCount= */ 2);
+    }
+  }
+
+  /** No stall removes the server here, so the lack of descriptors must not cost one copy. */
+  @Nested
+  final class LongTimeouts {
+    @RegisterExtension
+    static final ClusterExtension CLUSTER =
+        new ClusterExtension(3, 1, ClusterExtension.createStallTolerantOptions());
+
+    @Test
+    void idleConnectionsCostNoCopy() throws IOException, InterruptedException {
+      appendBesideIdleConnections(CLUSTER, /* maxRepeatCount= */ 0);
+    }
+  }
+
+  private static void appendBesideIdleConnections(ClusterExtension cluster, int maxRepeatCount)
+      throws IOException, InterruptedException {
+    LocalNode server = cluster.getCluster().getServer(1);
+    restartWithLimit(cluster, server);
     List<RawConnection> connections = new ArrayList<>();
-    try (GemlogClient client = CLUSTER.createClientBuilder().build()) {
+    try (GemlogClient client = cluster.createClientBuilder().build()) {
       client.list("").join(); // Connects to every server.
       Message response = null;
       while (connections.size() < DESCRIPTOR_LIMIT) {
@@ -50,11 +72,13 @@ final class DescriptorLimitAcceptanceTest {
       long lastNumber = 0;
       for (int index = 0; index < 20; index++) {
         lastNumber =
-            CLUSTER
+            cluster
                 .appendWithThreeCopies("log", () -> client.append("log", new byte[1 << 20]))
                 .lastEntryNumber();
       }
-      assertThat(lastNumber - 20).as("appends repeated after a stall").isLessThanOrEqualTo(2);
+      assertThat(lastNumber - 20)
+          .as("appends repeated after a stall")
+          .isLessThanOrEqualTo(maxRepeatCount);
     } finally {
       for (RawConnection connection : connections) {
         connection.close();
@@ -63,7 +87,8 @@ final class DescriptorLimitAcceptanceTest {
     assertThat(server.isRunning()).isTrue();
   }
 
-  private static void restartWithLimit(LocalNode server) throws IOException, InterruptedException {
+  private static void restartWithLimit(ClusterExtension cluster, LocalNode server)
+      throws IOException, InterruptedException {
     Path commandFile = Path.of("/proc/" + server.findProcess().orElseThrow().pid() + "/cmdline");
     List<String> command =
         new ArrayList<>(
@@ -77,6 +102,6 @@ final class DescriptorLimitAcceptanceTest {
     while (!server.isRunning()) {
       Thread.sleep(50);
     }
-    CLUSTER.getCluster().waitUntilSettled(LocalCluster.DEFAULT_HEALTH_TIMEOUT);
+    cluster.getCluster().waitUntilSettled(LocalCluster.DEFAULT_HEALTH_TIMEOUT);
   }
 }
