@@ -182,6 +182,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Review of the tests that 0.3.0 replaced](review-of-replaced-tests.md)
 - [Tests of real processes with the default timeouts](restored-process-tests.md)
 - [Fault scenarios at their earlier strictness](restored-scenarios.md)
+- [A review of the tests that were changed after a failure](review-of-changed-tests.md)
 - [Focused random scenarios](focused-scenarios.md)
 - [The limit sweep](limit-sweep.md)
 - [Published failures as scenarios](published-failures.md)

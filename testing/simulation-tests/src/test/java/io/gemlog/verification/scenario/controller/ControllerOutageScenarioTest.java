@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.controller;
 
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import io.gemlog.protocol.message.ControlMessage.Leadership;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.scenario.OpenBugError;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -63,7 +65,7 @@ final class ControllerOutageScenarioTest extends ShardScenario {
   @Test
   @ExpectedToFail(
       value = "the primary cannot know whether the join was decided",
-      withExceptions = AssertionError.class)
+      withExceptions = OpenBugError.class)
   void controllersFailDuringAJoinAndThenTheJoiner() {
     removeBackup2();
     runFor(ofSeconds(1));
@@ -75,8 +77,16 @@ final class ControllerOutageScenarioTest extends ShardScenario {
     }
     powerOff(controllers);
     powerOff(backup2);
+    runFor(ofSeconds(3));
+    var append = client.append(LOG, encode("b"));
+    var read = client.read(LOG, 1, 1);
+    runFor(ofSeconds(3));
+    boolean served = append.isDone() && read.isDone();
 
-    assertServing();
+    recoverCluster();
+    assertEntryNumber(append, 2);
+    assertThat(decode(awaitResult(read).entries())).containsExactly("a");
+    checkOpenBug(() -> assertThat(served).as("served without the controllers").isTrue());
   }
 
   @Test

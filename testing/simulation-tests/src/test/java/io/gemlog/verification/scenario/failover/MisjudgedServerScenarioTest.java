@@ -9,6 +9,7 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.TimedLoadScenario;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -37,6 +38,7 @@ final class MisjudgedServerScenarioTest extends TimedLoadScenario {
     first.getMachine().stallCpu(ofMillis(40));
     runFor(ofSeconds(1));
 
+    assertThat(removedServerIds).isSubsetOf(first.getId());
     checkJudgment(() -> assertThat(removedServerIds).isEmpty());
   }
 
@@ -51,6 +53,7 @@ final class MisjudgedServerScenarioTest extends TimedLoadScenario {
       scenario.setPacketLossOfAllServers(percent / 100.0);
       scenario.runFor(ofSeconds(2));
 
+      assertThat(scenario.wasLogged("The slow servers are now")).isFalse();
       checkJudgment(() -> assertThat(scenario.removedServerIds).isEmpty());
     }
   }
@@ -81,6 +84,32 @@ final class MisjudgedServerScenarioTest extends TimedLoadScenario {
     assertLatencyRecoversWithinOneSecond();
   }
 
+  /** The stalls stand for the start of a process on a crowded machine. */
+  @Test
+  @ExpectedToFail(
+      value = "a verdict of slowness ends only after 10 s without an overdue probe",
+      withExceptions = MisjudgmentError.class)
+  void slownessOfAStartEndsWithinFiveSeconds() {
+    for (int period = 0; period < 25; period++) {
+      first.getMachine().stallCpu(ofMillis(170));
+      runFor(ofMillis(200));
+    }
+    assertThat(listSlowServerIds()).containsExactly(first.getId());
+
+    runFor(ofSeconds(5));
+
+    List<Integer> slowServerIds = listSlowServerIds();
+    assertThat(slowServerIds).isSubsetOf(first.getId());
+    checkJudgment(() -> assertThat(slowServerIds).isEmpty());
+  }
+
+  private List<Integer> listSlowServerIds() {
+    return awaitResult(cluster.getAdmin().getStatus()).servers().stream()
+        .filter(server -> server.slowCause() != null)
+        .map(server -> server.info().id())
+        .toList();
+  }
+
   private void delayOutput(ClusterNode server, Duration delay) {
     simulation
         .getMachines()
@@ -89,7 +118,10 @@ final class MisjudgedServerScenarioTest extends TimedLoadScenario {
 
   private void assertLatencyRecoversWithinOneSecond() {
     runFor(ofSeconds(1));
-    Duration p99 = measureAppends(ofSeconds(2)).getLatency(99);
+    Measurement measurement = measureAppends(ofSeconds(2));
+    assertThat(measurement.getMinCopyCount()).isEqualTo(3);
+    assertThat(removedServerIds).isSubsetOf(first.getId(), second.getId());
+    Duration p99 = measurement.getLatency(99);
     checkJudgment(() -> assertThat(p99).isLessThan(maxP99));
   }
 }

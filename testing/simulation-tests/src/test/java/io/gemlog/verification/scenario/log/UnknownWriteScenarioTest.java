@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.log;
 
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.gemlog.client.OutcomeUnknownException;
+import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.Message;
@@ -14,6 +16,7 @@ import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.protocol.message.SessionMessage.Hello;
 import io.gemlog.runtime.ConnectionHandler;
 import io.gemlog.runtime.Network;
+import io.gemlog.verification.scenario.OpenBugError;
 import io.gemlog.verification.scenario.ShardScenario;
 import io.gemlog.verification.scenario.WallClocks;
 import java.util.List;
@@ -134,7 +137,7 @@ final class UnknownWriteScenarioTest extends ShardScenario {
   @Test
   @ExpectedToFail(
       value = "the shard has no room for another session that is dated far ahead",
-      withExceptions = AssertionError.class)
+      withExceptions = OpenBugError.class)
   void furtherClientThatLostAWriteWhileAllClocksWereAheadCanWrite() {
     sendWritesDatedFarAhead(/* clientCount= */ 1024);
     Caller writer = WallClocks.connectWithSkew(this, ofHours(1));
@@ -145,7 +148,12 @@ final class UnknownWriteScenarioTest extends ShardScenario {
     var next = writer.client().append(LOG, encode("next"));
     waitUntil(next::isDone);
 
-    assertThat(next).isCompleted();
+    if (next.isCompletedExceptionally()) {
+      assertThat(next.exceptionNow())
+          .isInstanceOf(RejectedException.class)
+          .hasMessageContaining("refused with EXPIRED");
+    }
+    checkOpenBug(() -> assertThat(next).isCompleted());
   }
 
   private void sendWritesDatedFarAhead(int clientCount) {

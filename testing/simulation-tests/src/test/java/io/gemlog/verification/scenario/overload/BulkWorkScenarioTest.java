@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.overload;
 
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -17,6 +18,7 @@ import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ClusterScenario;
+import io.gemlog.verification.scenario.OpenBugError;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,18 +35,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * a failure of its setup is not taken for it.
  */
 final class BulkWorkScenarioTest {
-  private static final class OpenBugError extends AssertionError {
-    private static final long serialVersionUID = 1;
-
-    OpenBugError(String message) {
-      super(message);
-    }
-  }
-
   private static void assertAtMost(String name, long value, long limit) {
-    if (value > limit) {
-      throw new OpenBugError("%s=%d exceeds the limit of %d".formatted(name, value, limit));
-    }
+    checkOpenBug(() -> assertThat(value).as(name).isLessThanOrEqualTo(limit));
   }
 
   private static long countFailures(List<? extends CompletableFuture<?>> futures) {
@@ -143,6 +135,29 @@ final class BulkWorkScenarioTest {
       waitUntil(deletes::wasSent);
 
       assertAtMost("deletedLogCount", deletes.getSent().size(), 2);
+    }
+
+    /** Each member applies a record in one iteration of its loop, which is free in a simulation. */
+    @Test
+    @ExpectedToFail(
+        value = "a delete has one record, with a change for each version",
+        withExceptions = OpenBugError.class)
+    void versionsOfOneLogAreDeletedInSteps() {
+      int maxStepVersions = 1_000;
+      var end = append("b").cursor();
+      IntStream.range(0, maxStepVersions + VERSION_COUNT)
+          .mapToObj(index -> client.putNamedSnapshot(LOG, "v" + index, end, encode("a")))
+          .toList()
+          .forEach(this::awaitResult);
+      var records = messages.select(Replicate.class).to(backup1);
+
+      awaitResult(client.delete(LOG));
+
+      assertThat(awaitResult(client.listSnapshots(LOG))).isEmpty();
+      assertThat(records.getSent()).isNotEmpty();
+      for (Replicate sent : records.getSent()) {
+        assertAtMost("slotChangeCount", sent.record().slotChanges().size(), maxStepVersions);
+      }
     }
   }
 

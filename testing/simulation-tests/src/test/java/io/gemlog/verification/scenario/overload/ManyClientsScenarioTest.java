@@ -1,18 +1,21 @@
 package io.gemlog.verification.scenario.overload;
 
 import static io.gemlog.protocol.Failures.unwrapFailure;
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.OutcomeUnknownException;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.cluster.Proposal;
 import io.gemlog.protocol.message.ControlMessage.Propose;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ClusterScenario;
+import io.gemlog.verification.scenario.OpenBugError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +84,7 @@ final class ManyClientsScenarioTest extends ClusterScenario {
   @Test
   @ExpectedToFail(
       value = "the excess waits for its whole timeout, and its outcomes are unknown",
-      withExceptions = AssertionError.class)
+      withExceptions = OpenBugError.class)
   void overloadIsRejectedAtOnceAndEndsWithTheLoad() {
     var onset = offerLoad(2 * CAPACITY, ofSeconds(7));
     var overload = offerLoad(2 * CAPACITY, ofSeconds(2));
@@ -93,16 +96,23 @@ final class ManyClientsScenarioTest extends ClusterScenario {
             .flatMap(appends -> awaitOutcomes(appends).stream())
             .filter(outcome -> outcome.failure() != null)
             .toList();
-    assertThat(failures)
-        .allMatch(outcome -> outcome.failure() instanceof RejectedException)
-        .allMatch(outcome -> outcome.latency().toSeconds() < 5)
-        .filteredOn(outcome -> !outcome.latency().isZero())
-        .as("rejections of writes that had waited in the client")
-        .hasSizeLessThan(failures.size() / 100);
     assertThat(awaitOutcomes(overload))
         .filteredOn(outcome -> outcome.failure() == null)
         .hasSizeGreaterThan(2 * CAPACITY * 8 / 10);
-    assertThat(awaitOutcomes(recovered)).allMatch(outcome -> outcome.failure() == null);
+    List<Outcome> laterOutcomes = awaitOutcomes(recovered);
+    assertThat(failures)
+        .isNotEmpty()
+        .map(outcome -> unwrapFailure(outcome.failure()))
+        .hasOnlyElementsOfTypes(RejectedException.class, OutcomeUnknownException.class);
+    checkOpenBug(
+        () ->
+            assertThat(failures)
+                .allMatch(outcome -> outcome.failure() instanceof RejectedException)
+                .allMatch(outcome -> outcome.latency().toSeconds() < 5)
+                .filteredOn(outcome -> !outcome.latency().isZero())
+                .as("rejections of writes that had waited in the client")
+                .hasSizeLessThan(failures.size() / 100));
+    checkOpenBug(() -> assertThat(laterOutcomes).allMatch(outcome -> outcome.failure() == null));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.gemlog.verification.scenario.overload;
 
 import static io.gemlog.protocol.Failures.unwrapFailure;
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,7 @@ import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.storage.Storage;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.scenario.Incompressible;
+import io.gemlog.verification.scenario.OpenBugError;
 import io.gemlog.verification.scenario.RecordingSubscriber;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.time.Duration;
@@ -92,9 +94,11 @@ final class ReadOverloadScenarioTest extends ShardScenario {
   @Test
   @ExpectedToFail(
       value = "reads queue for the primary's read threads until the client's overload limit",
-      withExceptions = AssertionError.class)
+      withExceptions = OpenBugError.class)
   void readsDoNotQueueWhileTheReadThreadsLackCpuTime() {
-    assertThat(measureReadBacklog(/* stall= */ ofMillis(150))).isLessThan(ofSeconds(2));
+    Duration backlog = measureReadBacklog(/* stall= */ ofMillis(150));
+
+    checkOpenBug(() -> assertThat(backlog).isLessThan(ofSeconds(2)));
   }
 
   /**

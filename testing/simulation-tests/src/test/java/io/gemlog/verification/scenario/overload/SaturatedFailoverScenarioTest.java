@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.overload;
 
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.runtime.Settings;
 import io.gemlog.verification.scenario.ClusterScenario;
+import io.gemlog.verification.scenario.OpenBugError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,12 +49,13 @@ final class SaturatedFailoverScenarioTest extends ClusterScenario {
   @Test
   @ExpectedToFail(
       value = "the remaining servers lack the capacity, and queue the excess",
-      withExceptions = AssertionError.class)
+      withExceptions = OpenBugError.class)
   void latencyRecoversAfterTheFailover() {
     powerOff(cluster.getServer(1));
     offerLoad(APPEND_RATE, ofSeconds(3));
+    Duration medianLatency = measureMedianLatency();
 
-    assertThat(measureMedianLatency()).isLessThan(MAX_MEDIAN_LATENCY);
+    checkOpenBug(() -> assertThat(medianLatency).isLessThan(MAX_MEDIAN_LATENCY));
   }
 
   private Duration measureMedianLatency() {
