@@ -21,4 +21,4 @@ Five scenarios accepted any `AssertionError`, which includes a timeout of their 
 
 That exposed one hidden failure. `ManyClientsScenarioTest` had never reached its last assertion, which fails too: after 9 s at twice the capacity, writes are still rejected 1 to 2 s after the load has fallen to a quarter of it. The [backlog of the onset](admission-under-overload.md) is the probable cause, so it counts as the same bug.
 
-Three known issues got their first test: the prefix deletions (9.3 s for 256 prefixes of one log, against 65 ms for one prefix of 256), the delete of many versions, and the slowness of a start. The second counts the changes in one record, since code takes no simulated time. For that reason, the delays of a return, of growth and of the first splits have no scenario.
+Four known issues got their first test: the prefix deletions (9.3 s for 256 prefixes of one log, against 65 ms for one prefix of 256), the delete of many versions, the slowness of a start, and the heap of a merge after a move. The second counts the changes in one record, since code takes no simulated time. For that reason, the delays of a return, of growth and of the first splits have no scenario. `DroppedLogsTest` measures only what a merge of runs collects, and not the later merge of the index files.
