@@ -162,9 +162,10 @@ public record BackupVerification(BackupDirectory directory, Snapshot snapshot, P
 
   private static void compareStates(String log, LogImage image, LogState state, boolean exact) {
     var catalog = new SnapshotCatalog(state.properties());
-    // A backup omits the reservation of a deleted name for its forks.
     LogState actual =
-        state.exists() ? state.withProperties(catalog.omitBookkeeping()) : state.toDeleted();
+        state.exists()
+            ? state.withProperties(catalog.omitBookkeeping())
+            : LogImage.normalizeDeleted(state);
     LogState expected = image.state();
     if (exact && mayHaveExpired(expected) && actual.equals(expected.toDeleted())) {
       return;

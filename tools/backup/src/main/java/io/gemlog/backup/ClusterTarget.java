@@ -111,8 +111,11 @@ final class ClusterTarget implements RestoreTarget {
   }
 
   @Override
-  public void deleteLog(String log, WriteCondition condition) {
-    sendRepeatably(log, 0, () -> client.deleteIf(log, condition));
+  public void deleteLog(String log, WriteCondition condition, LogProperties keptProperties) {
+    sendRepeatably(
+        log,
+        keptProperties.estimateBytes(),
+        () -> client.deleteKeeping(log, condition, keptProperties));
   }
 
   @Override

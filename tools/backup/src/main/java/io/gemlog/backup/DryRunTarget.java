@@ -57,8 +57,8 @@ final class DryRunTarget implements RestoreTarget {
   }
 
   @Override
-  public void deleteLog(String log, WriteCondition condition) {
-    applyWrite(log, condition, WriteOperation.Delete::new);
+  public void deleteLog(String log, WriteCondition condition, LogProperties keptProperties) {
+    applyWrite(log, condition, () -> new WriteOperation.Delete(keptProperties));
   }
 
   @Override

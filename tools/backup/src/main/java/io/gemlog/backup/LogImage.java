@@ -2,6 +2,7 @@ package io.gemlog.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogName;
@@ -155,7 +156,20 @@ record LogImage(
   /** An export of version 0.2.0 has no {@link LogState#createdAfter}. */
   private static LogState readState(ByteReader reader) {
     LogState state = LogState.readFrom(reader);
-    return state.exists() ? state : state.toDeleted();
+    return state.exists() ? state : normalizeDeleted(state);
+  }
+
+  /** Returns {@code deleted} with only its last number, its writer epoch and its reservation. */
+  static LogState normalizeDeleted(LogState deleted) {
+    LogState state = deleted.toDeleted();
+    return state.withProperties(state.properties().merge(selectReservation(deleted)));
+  }
+
+  /** Returns the properties that reserve a {@code deleted} name for its forks, or none. */
+  static LogProperties selectReservation(LogState deleted) {
+    return ForkProperties.isLinked(deleted)
+        ? ForkProperties.selectLinks(deleted.properties())
+        : LogProperties.EMPTY;
   }
 
   static LogImage readFrom(ByteReader reader) {

@@ -84,7 +84,7 @@ record LogRestorer(
         new WriteCondition(
             state.lastEntryNumber(), WriteCondition.Existence.PRESENT, LogProperties.EMPTY);
     if (!state.exists()) {
-      target.deleteLog(log, complete);
+      target.deleteLog(log, complete, LogImage.selectReservation(state));
     } else if (!state.properties().isEmpty()) {
       splitProperties(state.properties())
           .forEach(updates -> target.updateProperties(log, complete, updates));

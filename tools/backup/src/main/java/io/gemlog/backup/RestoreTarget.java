@@ -18,7 +18,7 @@ interface RestoreTarget {
 
   void updateProperties(String log, WriteCondition condition, LogProperties updates);
 
-  void deleteLog(String log, WriteCondition condition);
+  void deleteLog(String log, WriteCondition condition, LogProperties keptProperties);
 
   void claimWriterEpoch(String log, long epoch);
 }

@@ -81,7 +81,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupCommandTest {
   private static final LogProperties CLOSED = LogProperties.of(Map.of("closed", "true"));
@@ -402,27 +401,37 @@ class BackupCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a backup omits the properties that reserve a deleted name for its forks",
-      withExceptions = MissingReservationError.class)
-  void restoreKeepsTheReservationOfADeletedSource() throws IOException {
+  void restoreKeepsTheReservationOfADeletedSource() throws Exception {
+    // The list exceeds what the log index holds of a name's properties.
     var links =
-        LogProperties.of(Map.of(ForkProperties.LINKED, "true", ForkProperties.RESERVED, "true"));
-    client.append("source", encode("a")).join();
-    client.deleteKeeping("source", WriteCondition.NONE, links).join();
-    assertThat(ForkProperties.isLinked(client.getState("source").join())).isTrue();
+        LogProperties.of(
+            Map.of(
+                ForkProperties.LINKED,
+                "true",
+                ForkProperties.RESERVED,
+                "true",
+                ForkProperties.FORKS + "/0",
+                "fork\n".repeat(500)));
+    List<String> logs = List.of("source", "fenced-source");
+    for (String log : logs) {
+      client.append(log, encode("a")).join();
+      client.deleteKeeping(log, WriteCondition.NONE, links).join();
+    }
+    client.fence("fenced-source").join();
+    runBackup(source, "export").assertSuccess();
     runBackup(source, "export").assertSuccess();
     LocalCluster target = startCluster(1, 1);
+    assertThat(tryRestore(target, /* maxWriteCount= */ 3)).isFalse();
 
     runBackup(target, "restore").assertSuccess();
 
-    if (!ForkProperties.isLinked(connect(target).getState("source").join())) {
-      throw new MissingReservationError();
+    var restored = connect(target);
+    for (String log : logs) {
+      assertThat(restored.getState(log).join().properties().matches(links)).isTrue();
+      assertThat(restored.getState(log).join()).isEqualTo(client.getState(log).join());
     }
-  }
-
-  private static final class MissingReservationError extends AssertionError {
-    private static final long serialVersionUID = 1;
+    restored.delete("source").join();
+    runBackup(target, "verify", "--compare").assertFailure(1, "log=source has");
   }
 
   /** A full disk refuses entries, and accepts a fence. */
@@ -461,7 +470,7 @@ class BackupCommandTest {
       BackupClient failing =
           createProxy(
               (_, method, arguments) ->
-                  method.getName().matches("import.*|appendBatchIf|deleteIf|claimWriterEpoch")
+                  method.getName().matches("import.*|appendBatchIf|delete.*|claimWriterEpoch")
                           && writeCount.incrementAndGet() > maxWriteCount
                       ? CompletableFuture.failedFuture(new IOException("injected failure"))
                       : method.invoke(direct, arguments));
