@@ -111,8 +111,10 @@ public final class SizeMeasurement {
         entryBytes[logIndex] += countRetainedBytes(append, firstEntryNumber);
         propertyBytes[logIndex] += countBytes(append.propertyUpdates());
       }
+      // The properties of an absent name count for no quota, and a merge may drop them.
       case LogChange.Reset reset ->
-          propertyBytes[logIndex] = countBytes(LogStart.omitKey(reset.state().properties()));
+          propertyBytes[logIndex] =
+              reset.state().exists() ? countBytes(LogStart.omitKey(reset.state().properties())) : 0;
       case LogChange.Trim _ -> {}
     }
   }
