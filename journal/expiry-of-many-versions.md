@@ -6,4 +6,4 @@
 - **On real processes:** 14 logs with 9,900 versions each expired at once on three servers that shared five cores of a busy machine. The slowest save took 486 ms before the fix and 317 ms after it, in one run each, and about 30 ms without the expiry. So the 3.6 s were not reproduced, and one such log still delays saves.
 - **Rejected:** Deleting one log's versions in several records. A failover between them would leave versions without a log.
 - **Cost:** During such a backlog, the expiry of other logs with snapshots or custom properties reaches the change feed and the quotas later. One log's 10,000 versions are still one step, and a request that meets an expired log deletes it at once.
-- **Tests:** `BulkWorkScenarioTest.Expiry` and `PrefixDeletionScenarioTest.logsWithManyVersionsAreDeletedInSteps`.
+- **Tests:** `BulkWorkScenarioTest.Expiry` and `PrefixDeletionScenarioTest.logsWithManyVersionsAreDeletedInSteps`. A listing was suspected to show a log that waits, but deletes it at once: `ExpiredListingScenarioTest.listingOmitsExpiredLogsWhoseDeletionIsPaced`.

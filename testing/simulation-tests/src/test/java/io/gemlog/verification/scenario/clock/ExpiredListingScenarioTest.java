@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,32 @@ final class ExpiredListingScenarioTest extends ShardScenario {
     assertThat(awaitResult(client.withTimeout(ofSeconds(1)).list("")))
         .contains(LOG, "expiring/4999")
         .doesNotContain("expiring/0000");
+  }
+
+  @Test
+  void listingOmitsExpiredLogsWhoseDeletionIsPaced() {
+    int versionCount = 500;
+    long expiryMillis = primary.getMachine().getProcess().getClockMillis() + 20_000;
+    var expiry = LogProperties.of(Map.of(EXPIRES_AT_MILLIS, Long.toString(expiryMillis)));
+    List<String> logs = List.of("first", "second", "third", "fourth");
+    for (String log : logs) {
+      var end =
+          awaitResult(client.appendBatchIf(log, WriteCondition.NONE, List.of(encode("a")), expiry))
+              .cursor();
+      IntStream.range(0, versionCount)
+          .mapToObj(index -> client.putNamedSnapshot(log, "v" + index, end, encode("a")))
+          .toList()
+          .forEach(this::awaitResult);
+    }
+    var deletes =
+        messages
+            .select(Replicate.class)
+            .to(backup1)
+            .where(sent -> sent.record().slotChanges().size() >= versionCount);
+    waitUntil(deletes::wasSent);
+    assertThat(deletes.getSent()).hasSizeLessThan(logs.size());
+
+    assertThat(awaitResult(client.list(""))).containsExactly(LOG);
   }
 
   /** The first log expires in 5 s. */
