@@ -87,6 +87,12 @@ paths:
           in: header
           description: Counts the requests of an epoch from 0. A repeated one stores nothing.
           schema: { $ref: "#/components/schemas/Number" }
+        - name: Gemlog-Announced-Bytes
+          in: header
+          description: |
+            The body size of the producer's next append. An append that would create the log is
+            refused unless that fits the quotas too.
+          schema: { $ref: "#/components/schemas/Number" }
       requestBody: { $ref: "#/components/requestBodies/Entries" }
       responses:
         "200": { $ref: "#/components/responses/Written" }

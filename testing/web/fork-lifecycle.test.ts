@@ -143,3 +143,25 @@ test("a conditional append creates a name that has an unfinished fork", async ()
   expect(entries.map(({ number }) => number)).toEqual([range.firstEntryNumber]);
   expect(range.firstEntryNumber).toBeGreaterThan(1);
 });
+
+test("an append that a quota refuses neither creates a log nor discards an unfinished fork", async () => {
+  const client = openClient(url, { getToken: () => owner });
+  const source = "refused-source";
+  for (let index = 0; index < 8; index++) {
+    await client.append(source, new Uint8Array(600_000));
+  }
+  // The first page exceeds this rate, so the second is refused.
+  await sendRequest("PUT", "quota?prefix=refused/&bytesPerSecond=1000");
+  expect(await fetchStatus("PUT", "refused/fork", { source })).toBe(429);
+  await sendRequest("PUT", "quota?prefix=refused/&maxBytes=6000000");
+
+  for (const log of ["refused/fork", "refused/absent"]) {
+    await expect(
+      client.append(log, new Uint8Array(7_000_000)),
+    ).rejects.toMatchObject({ code: "quota-exceeded" });
+    expect(await fetchStatus("HEAD", log)).toBe(404);
+  }
+
+  await sendRequest("DELETE", "quota?prefix=refused/");
+  expect(await client.fork(source, "refused/fork")).toBe(8);
+});

@@ -146,6 +146,7 @@ export class Producer {
   }
 
   private createRequest({
+    body,
     expectedLastEntryNumber,
     expectedCursor,
     createdAfter,
@@ -161,6 +162,9 @@ export class Producer {
         "producer-id": this.identity.id,
         "producer-epoch": String(this.epoch),
         "producer-seq": String(this.sequence),
+        // A quota that would refuse the entries then refuses the creation of their log.
+        "gemlog-announced-bytes":
+          this.sequence === 0 ? String(body.length) : undefined,
         "gemlog-snapshotted":
           snapshotted && this.sequence > 0 && !this.declaredSnapshotted
             ? "true"

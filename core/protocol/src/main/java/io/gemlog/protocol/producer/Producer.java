@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param key the log property that holds its position
  * @param sharedKey the property that applies until {@code key} exists, or the empty string. Servers
  *     without tokens, and those of release 0.1.0, store a producer under its id alone
+ * @param announcedBytes the size of the producer's next append, or 0. An append that creates its
+ *     log is refused unless those fit the quotas too. It needs version 4
  */
-public record Producer(String key, String sharedKey, long epoch, long sequence) {
+public record Producer(
+    String key, String sharedKey, long epoch, long sequence, long announcedBytes) {
   /** The largest integer that JavaScript represents exactly. */
   public static final long MAX_NUMBER = (1L << 53) - 1;
 
@@ -35,8 +38,12 @@ public record Producer(String key, String sharedKey, long epoch, long sequence) 
     String sharedKey =
         SHARED_PREFIX + (id.length() <= MAX_PLAIN_ID_LENGTH ? id : computeSubjectKey("", id));
     return subject == null
-        ? new Producer(sharedKey, "", epoch, sequence)
-        : new Producer(computeSubjectKey(subject, id), sharedKey, epoch, sequence);
+        ? new Producer(sharedKey, "", epoch, sequence, 0)
+        : new Producer(computeSubjectKey(subject, id), sharedKey, epoch, sequence, 0);
+  }
+
+  public Producer withAnnouncedBytes(long bytes) {
+    return new Producer(key, sharedKey, epoch, sequence, bytes);
   }
 
   /** Returns the first 128 bits of a SHA-256 digest, in URL-safe base64. */
@@ -73,14 +80,23 @@ public record Producer(String key, String sharedKey, long epoch, long sequence) 
         epoch,
         sequence,
         MAX_NUMBER);
+    Limits.checkMinimum("announcedBytes", announcedBytes, 0);
+    Limits.checkLimit("announcedBytes", announcedBytes, MAX_NUMBER);
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeString(key).writeString(sharedKey).writeVarLong(epoch).writeVarLong(sequence);
+    if (writer.getVersion() >= 4) {
+      writer.writeVarLong(announcedBytes);
+    }
   }
 
   static Producer readFrom(ByteReader reader) {
     return new Producer(
-        reader.readString(), reader.readString(), reader.readVarLong(), reader.readVarLong());
+        reader.readString(),
+        reader.readString(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.getVersion() >= 4 ? reader.readVarLong() : 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.gemlog.server.tenant;
 
+import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriteOperation;
@@ -7,6 +8,7 @@ import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.message.ClientMessage.Refusal;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.message.RefusalCode;
+import io.gemlog.protocol.producer.Producer;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.protocol.tenant.QuotaLimits;
 import io.gemlog.protocol.tenant.TenantRule;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class TenantLimits {
   /** An update of properties up to this size may set a retention, which frees bytes. */
   private static final int MAX_EXEMPT_UPDATE_BYTES = 1 << 10;
+
+  /** Exceeds what a producer's second append adds to the property updates of its first. */
+  private static final int PRODUCER_GROWTH_BYTES = 128;
 
   private record Excess(RefusalCode code, String text) {}
 
@@ -48,7 +53,7 @@ public final class TenantLimits {
             write.requestId(),
             write.name(),
             rules,
-            computeGrowth(write.operation(), append, slotChanges, before));
+            computeGrowth(write, append, slotChanges, before));
   }
 
   /** Returns whether a quota limits the number of logs that include {@code name}. */
@@ -88,10 +93,8 @@ public final class TenantLimits {
 
   /** Returns what must fit the limits. A write that can lead to a trim always does. */
   private static Usage computeGrowth(
-      WriteOperation operation,
-      LogChange.Append append,
-      List<LogChange> slotChanges,
-      LogState before) {
+      Write write, LogChange.Append append, List<LogChange> slotChanges, LogState before) {
+    WriteOperation operation = write.operation();
     long bytes = SizeMeasurement.countBytes(append);
     if (operation instanceof WriteOperation.PutSnapshot put
         && slotChanges.getLast() instanceof LogChange.Append slot) {
@@ -101,6 +104,14 @@ public final class TenantLimits {
     }
     if (operation instanceof WriteOperation.Fork fork && fork.remainingBytes() > 0) {
       return new Usage(before.exists() ? 0 : 1, bytes + fork.remainingBytes());
+    }
+    Producer producer = write.order().producer();
+    if (producer != null
+        && producer.announcedBytes() > 0
+        && (!before.exists() || ForkProperties.isStaged(before.properties()))) {
+      // The announced append rewrites the producer's properties.
+      return new Usage(
+          before.exists() ? 0 : 1, 2 * bytes + PRODUCER_GROWTH_BYTES + producer.announcedBytes());
     }
     boolean exempt =
         before.exists() && append.entries().count() == 0 && bytes <= MAX_EXEMPT_UPDATE_BYTES;

@@ -9,12 +9,15 @@ import io.gemlog.http.transport.HttpError;
 import io.gemlog.http.transport.ResponseHeaders;
 import io.gemlog.protocol.producer.OrderVerdict;
 import io.gemlog.protocol.producer.Producer;
+import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
 /** Translates between a {@link Producer} and the headers of requests and responses. */
 final class ProducerHeaders {
   /** The id of a stock Yjs provider holds a percent-encoded log name and a client number. */
   private static final int MAX_ID_LENGTH = 1600;
+
+  private static final AsciiString ANNOUNCED_BYTES = AsciiString.cached("gemlog-announced-bytes");
 
   private ProducerHeaders() {}
 
@@ -34,11 +37,17 @@ final class ProducerHeaders {
       throw HttpError.ofInvalid(
           "Producer-Id length=" + id.length() + " is not between 1 and " + MAX_ID_LENGTH);
     }
-    return Producer.of(
-        exchange.getAuthorization().findSubject(),
-        id,
-        StreamHeaders.parseNumber("Producer-Epoch", epoch),
-        StreamHeaders.parseNumber("Producer-Seq", sequence));
+    Producer producer =
+        Producer.of(
+            exchange.getAuthorization().findSubject(),
+            id,
+            StreamHeaders.parseNumber("Producer-Epoch", epoch),
+            StreamHeaders.parseNumber("Producer-Seq", sequence));
+    String announced = exchange.findHeader(ANNOUNCED_BYTES);
+    return announced == null
+        ? producer
+        : producer.withAnnouncedBytes(
+            StreamHeaders.parseNumber("Gemlog-Announced-Bytes", announced));
   }
 
   static void addPosition(ResponseHeaders headers, long epoch, long sequence) {
