@@ -156,6 +156,7 @@ One entry for each design decision, with the options, their measurements and the
 - [Four ways in which the Yjs provider did not save or show an edit](yjs-unsaved-edits.md)
 - [One record of what is saved](yjs-save-record.md)
 - [Knowing that a Yjs document is whole](yjs-whole-documents.md)
+- [Checking a snapshot without building the document](yjs-snapshot-check-cost.md)
 - [A read that is not live returns everything](complete-reads.md)
 - [Bounded, backward and timed reads](reads-by-time.md)
 - [Where security lives](security.md)

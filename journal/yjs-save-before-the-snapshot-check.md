@@ -27,7 +27,7 @@
 
 ## Cost
 
-The first saves after an open from an editor's snapshot wait for the check, which reads the entries since the confirmed snapshot. Deliveries do not wait. A document that opens from a confirmed snapshot or without any has no check.
+The first saves after an open from an editor's snapshot wait for the check, which reads the entries since the confirmed snapshot. Deliveries do not wait. A document that opens from a confirmed snapshot or without any has no check. The check was [later made faster](yjs-snapshot-check-cost.md) than in the table.
 
 Chromium opened a generated document of 260,000 edits, three times alternately with 0.3.0, at a load average of 45 to 180 on 32 cores. Each figure is the median of three, in milliseconds. The new version includes this release's other fixes.
 

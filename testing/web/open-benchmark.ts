@@ -1,5 +1,6 @@
 /**
- * Measures how long Chromium takes to open a document with one entry per edit of an editing trace.
+ * Measures how long Chromium takes to open a document with one entry per edit of an editing trace,
+ * and then to check its snapshot.
  *
  *     npm run bench:open -- TRACE.json.gz [RUNS]
  */
@@ -53,14 +54,14 @@ async function openTab(log: string, thresholdBytes?: number) {
 }
 
 async function measureOpens(log: string, description: string): Promise<void> {
-  const times: number[] = [];
+  const times: string[] = [];
   while (times.length < Number(runs)) {
-    const { openMillis, text, tab } = await openTab(log, Infinity);
+    const { openMillis, checkMillis, text, tab } = await openTab(log, Infinity);
     await tab.close();
     if (text !== trace.endContent) {
       throw new Error(`the text of log=${log} differs from the trace`);
     }
-    times.push(openMillis);
+    times.push(`${openMillis} + ${checkMillis}`);
   }
   console.log(`${description}: ${times.join(", ")} ms`);
 }

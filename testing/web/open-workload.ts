@@ -2,7 +2,7 @@ import { GemlogClient } from "@gemlog/client";
 import { GemlogProvider } from "@gemlog/client/yjs";
 import * as Y from "yjs";
 
-/** Returns the time from the creation of a client until the document is loaded, and its text. */
+/** Returns a document's text, the time from the creation of a client until its load, and from then until it is `saved`. */
 export async function openDocument(
   urls: string[],
   log: string,
@@ -15,5 +15,10 @@ export async function openDocument(
   });
   await new Promise((resolve) => provider.once("sync", resolve));
   const text = provider.doc.getText().toJSON();
-  return { openMillis: Math.round(performance.now() - startMillis), text };
+  const openMillis = Math.round(performance.now() - startMillis);
+  while (provider.saveState !== "saved") {
+    await new Promise((resolve) => provider.once("save-state", resolve));
+  }
+  const checkMillis = Math.round(performance.now() - startMillis) - openMillis;
+  return { openMillis, checkMillis, text };
 }

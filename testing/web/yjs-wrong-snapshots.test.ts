@@ -4,6 +4,7 @@ import type { GemlogClient } from "@gemlog/client";
 import type { Page } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import * as Y from "yjs";
+import { encodeEntry } from "../../client/browser/src/yjs/entry-format.js";
 import { encodeState } from "../../client/browser/src/yjs/snapshot-format.js";
 import { startBrowser, type ClientBrowser } from "./browser.js";
 import { openClient, pollValue } from "./client-fixtures.js";
@@ -612,3 +613,113 @@ test("a fork's snapshot that deletes inherited content is reported, and kept", a
   await saveText("?");
   expect(await provider.client.listSnapshots("unproved")).toEqual(snapshots);
 });
+
+/** Returns the author of a document with a correct snapshot. */
+async function storeCorrectSnapshot(log: string) {
+  const author = await loadDocument(log);
+  await author.saveText("one two");
+  await putSnapshot(author.provider.client, log, author.doc);
+  return author;
+}
+
+test("conflicts with unsaved edits do not make a correct snapshot wrong", async () => {
+  const author = await storeCorrectSnapshot("conflicts");
+  author.doc.clientID = 2 ** 32; // The highest id wins a conflict.
+  const { provider, doc, resumeCheck } = await loadWithPausedCheck("conflicts");
+  const errors: Error[] = [];
+  provider.on("connection-error", (error) => errors.push(error));
+  const { client } = provider;
+  const append = client.append.bind(client);
+  /** Leaves a value unsaved that has lost a conflict, and returns the function that appends it. */
+  const loseConflict = async (key: string) => {
+    let resumeAppend!: (value?: unknown) => void;
+    const resumed = new Promise((resolve) => (resumeAppend = resolve));
+    vi.spyOn(client, "append").mockImplementationOnce((...parameters) =>
+      resumed.then(() => append(...parameters)),
+    );
+    doc.getMap("fields").set(key, "loser");
+    author.doc.getMap("fields").set(key, "winner");
+    await pollValue(() => doc.getMap("fields").get(key)).toBe("winner");
+    return resumeAppend;
+  };
+  const resumeFirstAppend = await loseConflict("first");
+  const read = vi.spyOn(client, "read");
+  resumeCheck();
+  // The first read finds the log's end, and the second has its entries.
+  await pollValue(() => read.mock.settledResults[1]?.type).toBe("fulfilled");
+  const resumeSecondAppend = await loseConflict("second");
+
+  resumeFirstAppend();
+  await pollValue(() => client.getLastEntryNumber("conflicts")).toBe(4);
+  await author.saveText("!");
+  await pollValue(() => doc.getText().toJSON()).toBe("one two!");
+  resumeSecondAppend();
+
+  await pollValue(() => provider.saveState).toBe("saved");
+  expect(errors).toEqual([]);
+});
+
+test("the check of a correct snapshot reads 10,000 entries at a time", async () => {
+  const author = new Y.Doc();
+  const entries: Uint8Array[] = [];
+  author.on("update", (update) => entries.push(encodeEntry([update])));
+  while (entries.length < 3000) {
+    author.getText().insert(0, "ab");
+    author.getText().delete(0, 1);
+  }
+  const client = openClient(url);
+  await client.append("scanned", entries);
+  await putSnapshot(client, "scanned", author);
+  const read = vi.spyOn(client, "read");
+
+  const { provider } = await loadEditor(client, "scanned");
+
+  await pollValue(() => provider.saveState).toBe("saved");
+  const pageEnds = read.mock.calls.flatMap(
+    ([, options]) => options?.before ?? [],
+  );
+  expect(new Set(pageEnds)).toEqual(new Set([entries.length + 1]));
+});
+
+test("a snapshot with a deletion that only Yjs derives passes its check", async () => {
+  const { provider, doc } = await loadDocument("derived");
+  const body = doc.getMap("fields").set("body", new Y.Text("one"));
+  await provider.flush();
+  const other = await loadDocument("derived");
+  body.insert(3, " two");
+  other.doc.getMap("fields").delete("body");
+  await Promise.all([provider.flush(), other.provider.flush()]);
+  await pollValue(() => doc.getMap("fields").size).toBe(0);
+  await putSnapshot(provider.client, "derived", doc);
+  const snapshots = await provider.client.listSnapshots("derived");
+
+  const reader = await loadDocument("derived");
+
+  await pollValue(() => reader.provider.saveState).toBe("saved");
+  expect(await provider.client.listSnapshots("derived")).toEqual(snapshots);
+});
+
+test.each([{ isEdited: false }, { isEdited: true }])(
+  "a subdocument that is disconnected during its check does not leave its parent `saving`, with isEdited=$isEdited",
+  async ({ isEdited }) => {
+    const log = `disconnected-${isEdited}`;
+    await storeCorrectSnapshot(log);
+    const { provider, doc } = await loadDocument(`${log}-parent`);
+    const childDoc = doc.getMap<Y.Doc>("pages").set("page", new Y.Doc());
+    await provider.flush();
+    const child = await loadWithPausedCheck(log, childDoc);
+    if (isEdited) {
+      await appendEdit(log, () => child.text.insert(0, "!"));
+    }
+    const states: string[] = [];
+    provider.on("save-state", ({ state }) => states.push(state));
+
+    child.provider.disconnect();
+
+    expect(provider.saveState).toBe(isEdited ? "offline" : "saved");
+    await pollValue(() => states).toEqual([provider.saveState]);
+    child.provider.connect();
+    await provider.flush();
+    await pollValue(() => provider.saveState).toBe("saved");
+  },
+);

@@ -93,6 +93,7 @@ export class DocumentTracker {
   private readonly bindings = new Map<string, LogBinding>();
   private transaction?: Y.Transaction;
   private missingProviderError?: Error;
+  private disconnectionError?: Error;
 
   constructor(private readonly doc: Y.Doc) {
     this.changed = doc.store.clients.size > 0;
@@ -486,9 +487,15 @@ export class DocumentTracker {
   }
 
   private findError(): Error | undefined {
-    const provider = this.findProvider();
-    if (provider) {
-      return provider.error;
+    const [entry] = this.providers;
+    if (entry) {
+      const [{ error }, { isConnected, hasOwnChanges }] = entry;
+      if (error || isConnected()) {
+        return error;
+      }
+      return hasOwnChanges()
+        ? this.getDisconnectionError()
+        : this.findSubdocumentError();
     }
     return this.isChanged()
       ? this.getMissingProviderError()
@@ -501,6 +508,13 @@ export class DocumentTracker {
       throw this.getMissingProviderError();
     }
     await (callbacks?.flushOnce(pass) ?? this.flushSubdocuments(pass));
+  }
+
+  private getDisconnectionError(): Error {
+    return (this.disconnectionError ??= new RejectedError(
+      "unavailable",
+      `the subdocument with guid=${this.doc.guid} has unsaved changes, and its GemlogProvider is disconnected`,
+    ));
   }
 
   private getMissingProviderError(): Error {

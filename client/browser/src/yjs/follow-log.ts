@@ -58,13 +58,14 @@ export async function readLog(
   { client, log, binding, signal }: Context,
   from: StartPosition,
   onPage: (page: Page) => void,
+  maxPageEntries = MAX_PAGE_ENTRIES,
 ): Promise<Error | undefined> {
   const options = { ...binding, signal };
   try {
     const end = (await client.getLastEntryNumber(log, options)) + 1;
     let next = typeof from === "number" ? from : getNextEntryNumber(from);
     do {
-      const before = Math.min(next + MAX_PAGE_ENTRIES, end);
+      const before = Math.min(next + maxPageEntries, end);
       const page = await client.read(log, { ...options, from, before });
       from = { cursor: page.cursor };
       next = page.nextEntryNumber;

@@ -14,7 +14,8 @@ import {
   readTrustedContent,
 } from "./document-reader.js";
 import { EMPTY_ENTRY } from "./entry-format.js";
-import { RestartError, type ReadStart } from "./read-start.js";
+import { scanTrustedRanges } from "./range-scan.js";
+import { RestartError, type ReadStart, type Trust } from "./read-start.js";
 import { encodeState } from "./snapshot-format.js";
 import { runOptionalUpload } from "./snapshot-publisher.js";
 import { StoredDocument } from "./stored-document.js";
@@ -175,10 +176,17 @@ export class StartCheck {
     const { context, start } = this;
     const { stored } = start;
     const ranges = stored.getRanges();
-    const trusted = await readTrustedContent(
-      { ...context, onError: () => undefined },
-      () => this.recordProgress(),
-    );
+    const readContext = { ...context, onError: () => undefined };
+    const onPage = () => this.recordProgress();
+    const scan = await scanTrustedRanges(readContext, onPage);
+    await this.waitForEntry((scan?.nextEntryNumber ?? 1) - 1);
+    context.signal.throwIfAborted();
+    if (scan && stored.matchesRanges(scan.ranges, ranges)) {
+      this.unverified.removeRanges(ranges);
+      return this.recordPass(scan.trust);
+    }
+    // Only the document that the entries build proves a difference.
+    const trusted = await readTrustedContent(readContext, onPage);
     await this.waitForEntry(trusted.stored.nextEntryNumber - 1);
     context.signal.throwIfAborted();
     const trustedRanges = trusted.stored.getRanges();
@@ -193,10 +201,14 @@ export class StartCheck {
           : undefined;
       this.onRestart(new RestartError());
     } else {
-      start.trust = trusted.trust;
-      this.onPass();
-      await this.verifyContent(/* isProof= */ true);
+      await this.recordPass(trusted.trust);
     }
+  }
+
+  private recordPass(trust: Trust): Promise<void> {
+    this.start.trust = trust;
+    this.onPass();
+    return this.verifyContent(/* isProof= */ true);
   }
 
   /** Only a snapshot at a higher position replaces another, so it may need an entry without content. */

@@ -7,7 +7,9 @@ import {
   includesContent,
   includesRanges,
   subtractContent,
+  subtractRanges,
   type ContentRanges,
+  type RangeSet,
 } from "./content-ranges.js";
 import {
   decodeEntry,
@@ -159,6 +161,42 @@ export class StoredDocument {
   /** Takes time in proportion to the document's size. */
   hasDeletions(deletions: Y.Snapshot["ds"]): boolean {
     return includesRanges(this.getRanges().deletions, deletions);
+  }
+
+  /**
+   * Returns whether a document that is built from updates with the `listed` ranges would have
+   * `earlierRanges`, which are this one's at an earlier time, and nothing that this one lacks. False
+   * proves no difference, since Yjs also deletes what a concurrent edit inserts into a deleted parent.
+   */
+  matchesRanges(listed: ContentRanges, earlierRanges: ContentRanges): boolean {
+    return (
+      !this.hasPendingUpdates() &&
+      includesContent(this.getRanges(), listed) &&
+      includesRanges(listed.insertions, earlierRanges.insertions) &&
+      this.hasOnlyReplacedValues(
+        subtractRanges(earlierRanges.deletions, listed.deletions),
+      )
+    );
+  }
+
+  /** Yjs deletes each value of a key but the last, also if no update lists that deletion. */
+  private hasOnlyReplacedValues(ranges: RangeSet): boolean {
+    return [...ranges.clients].every(([client, clientRanges]) => {
+      const structs = this.doc.store.clients.get(client) ?? [];
+      return clientRanges.every(({ clock, len }) =>
+        structs
+          .slice(
+            Y.findIndexSS(structs, clock),
+            Y.findIndexSS(structs, clock + len - 1) + 1,
+          )
+          .every(
+            (struct) =>
+              struct instanceof Y.Item &&
+              struct.parentSub !== null &&
+              struct.right !== null,
+          ),
+      );
+    });
   }
 
   /** Includes the updates of `local` that wait for a predecessor. */

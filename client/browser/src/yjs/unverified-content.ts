@@ -5,6 +5,7 @@ import {
   addRange,
   createEmptyContent,
   getContentRanges,
+  includesRanges,
   intersectRanges,
   subtractContent,
   subtractRanges,
@@ -41,6 +42,8 @@ export class UnverifiedContent {
   /** Increases when a checkpoint's content or `unverifiedContent` becomes outdated. */
   revision = 0;
   private error?: Error;
+  /** The part of `ranges.deletions` that is in no snapshot, but may follow from the rest of `ranges`. */
+  private derivedDeletions = Y.createDeleteSet();
 
   /** Returns the error of {@link recordError}, unless the log has received all of the content since. */
   getError(): Error | undefined {
@@ -120,11 +123,24 @@ export class UnverifiedContent {
   }
 
   private addDeletions(ranges: RangeSet): void {
-    this.ranges.deletions = Y.mergeDeleteSets([this.ranges.deletions, ranges]);
+    const added = subtractRanges(ranges, this.ranges.deletions);
+    this.derivedDeletions = Y.mergeDeleteSets([this.derivedDeletions, added]);
+    this.ranges.deletions = Y.mergeDeleteSets([this.ranges.deletions, added]);
   }
 
+  /**
+   * Once no change of a snapshot is left, the derived deletions follow from entries and edits alone, even if
+   * the log has not received those edits yet. See journal/yjs-false-wrong-snapshot.md.
+   */
   removeRanges(verified: ContentRanges): void {
     this.ranges = subtractContent(this.ranges, verified);
+    if (
+      this.ranges.insertions.clients.size === 0 &&
+      includesRanges(this.derivedDeletions, this.ranges.deletions)
+    ) {
+      this.ranges = createEmptyContent();
+      this.derivedDeletions = Y.createDeleteSet();
+    }
   }
 
   /** Makes the insertion of `item` count as an edit. Returns whether it was unverified. */
