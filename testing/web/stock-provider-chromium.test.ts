@@ -2,6 +2,12 @@
 
 import type { Request } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import * as Y from "yjs";
+import { sleep } from "../../client/browser/src/timing.js";
+import {
+  EMPTY_ENTRY,
+  encodeEntry,
+} from "../../client/browser/src/yjs/entry-format.js";
 import { startBrowser, type ClientBrowser } from "./browser.js";
 import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
@@ -28,12 +34,17 @@ async function connectStockEditor(
   base: string,
   docId: string,
   serverUrl = url,
+  headers: Record<string, string> = {},
 ) {
   const tab = await browser.openTab();
   onTestFinished(() => tab.close());
   const editor = await tab.evaluateHandle(
-    ([baseUrl, docId]) => new gemlog.StockEditor(baseUrl, docId),
-    [`${serverUrl}/v1/stream/${base}`, encodeURIComponent(docId)],
+    (parameters) => new gemlog.StockEditor(...parameters),
+    [
+      `${serverUrl}/v1/stream/${base}`,
+      encodeURIComponent(docId),
+      headers,
+    ] as const,
   );
   const openRequests = new Set<Request>();
   tab.on("request", (request) => openRequests.add(request));
@@ -130,6 +141,118 @@ test("it never repeats a failed request, and stays connected", async () => {
   await pollValue(stock.isConnected).toBe(true);
   const own = await loadEditor(openClient(url), "notes/docs/failed");
   expect(own.getText()).toBe("stored");
+});
+
+test("it stays disconnected after a failure of its network", async () => {
+  const own = await loadEditor(openClient(url), "notes/docs/network");
+  const stock = await connectStockEditor("notes", "network");
+  await stock.tab.route("**/docs/network*", (route) => route.abort());
+  const reconnection = stock.tab.waitForEvent(
+    "requestfailed",
+    (request) => request.method() === "PUT",
+  );
+
+  await stock.appendText("lost");
+  await reconnection;
+  await stock.tab.unrouteAll();
+  await own.saveText("own");
+  await sleep(3000); // Its loops that do retry wait for 1 s.
+
+  expect(
+    await stock.editor.evaluate(
+      ({ provider }) => provider.connected || provider.connecting,
+    ),
+  ).toBe(false);
+  expect(await stock.getText()).toBe("lost");
+  await stock.connect();
+  await pollValue(stock.getText).toContain("own");
+});
+
+type StockTab = Awaited<ReturnType<typeof connectStockEditor>>;
+
+/** Saves `text`, and returns a function with which the page repeats that request and then counts the entries. */
+async function captureUpdate(stock: StockTab, text: string) {
+  const sent = stock.tab.waitForRequest(
+    (request) => "producer-seq" in request.headers(),
+  );
+  await stock.appendText(text);
+  const request = await sent;
+  const names = /^(producer-|content-type|authorization)/;
+  const headers = Object.fromEntries(
+    Object.entries(request.headers()).filter(([name]) => names.test(name)),
+  );
+  return (replacedHeaders = {}) =>
+    stock.tab.evaluate(
+      async ({ url, headers, replacedHeaders, bytes }) => {
+        const body = Uint8Array.from(bytes);
+        const { ok } = await fetch(url, {
+          method: "POST",
+          headers: { ...headers, ...replacedHeaders },
+          body,
+        });
+        const response = await fetch(url, { method: "HEAD", headers });
+        const offset = response.headers.get("stream-next-offset")!;
+        return { ok, entryCount: Number(offset.split("_").at(-1)) };
+      },
+      {
+        url: request.url(),
+        headers,
+        replacedHeaders,
+        bytes: [...request.postDataBuffer()!],
+      },
+    );
+}
+
+function createEntry(sizeBytes: number): Uint8Array {
+  const doc = new Y.Doc();
+  doc.getMap("files").set("file", new Uint8Array(sizeBytes));
+  return encodeEntry([Y.encodeStateAsUpdate(doc)]);
+}
+
+test.each([
+  { earlierBytes: 1, laterCount: 255, isStored: false },
+  { earlierBytes: 1, laterCount: 256, isStored: true },
+  { earlierBytes: 1_000_000, laterCount: 1, isStored: false },
+  { earlierBytes: 1 << 20, laterCount: 1, isStored: true },
+])(
+  "a repeated update changes no text, with earlierBytes=$earlierBytes, laterCount=$laterCount and isStored=$isStored",
+  async ({ earlierBytes, laterCount, isStored }) => {
+    const docId = `repeated-${earlierBytes}-${laterCount}`;
+    const log = `notes/docs/${docId}`;
+    const client = openClient(url);
+    const stock = await connectStockEditor("notes", docId);
+    await client.append(log, createEntry(earlierBytes));
+    const repeatUpdate = await captureUpdate(stock, "once");
+    await client.append(log, Array<Uint8Array>(laterCount).fill(EMPTY_ENTRY));
+
+    const result = await repeatUpdate();
+
+    expect(result).toEqual({
+      ok: true,
+      entryCount: 2 + laterCount + Number(isStored),
+    });
+    expect((await loadEditor(client, log)).getText()).toBe("once");
+  },
+);
+
+test("a repeated update is a duplicate only if its token has `read`", async () => {
+  const secure = await Cluster.start(
+    { GEMLOG_CORS_ORIGINS: browser.origin },
+    "--secure",
+    "--servers=1",
+    "--controllers=1",
+  );
+  onTestFinished(() => secure.remove());
+  const [[{ httpUrl }], editor, appender] = await Promise.all([
+    secure.getServers(),
+    secure.issueToken("ada", "read,append"),
+    secure.issueToken("ada", "append"),
+  ]);
+  const stock = await connectStockEditor("notes", "token", httpUrl, editor);
+  const repeatUpdate = await captureUpdate(stock, "once");
+
+  expect(await repeatUpdate()).toEqual({ ok: true, entryCount: 1 });
+  expect(await repeatUpdate(appender)).toEqual({ ok: true, entryCount: 2 });
 });
 
 test("it keeps two requests open", async () => {

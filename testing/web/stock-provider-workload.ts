@@ -9,9 +9,9 @@ export class StockEditor {
   readonly awareness = new Awareness(this.doc);
   readonly provider: YjsProvider;
 
-  constructor(baseUrl: string, docId: string) {
+  constructor(baseUrl: string, docId: string, headers: Record<string, string>) {
     const { doc, awareness } = this;
-    const options = { doc, awareness, baseUrl, docId, connect: false };
+    const options = { doc, awareness, baseUrl, docId, headers, connect: false };
     this.provider = new YjsProvider(options);
     this.provider.on("error", ({ message }) => this.errors.push(message));
   }
