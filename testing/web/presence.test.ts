@@ -73,7 +73,13 @@ function joinPresence(client: GemlogClient, log: string, value?: string) {
 }
 
 /** Joins through a socket that sends only what the test tells it to. */
-async function joinOnRawSocket(url: string, log: string, epoch = 1) {
+async function joinOnRawSocket(
+  url: string,
+  log: string,
+  epoch = 1,
+  secret = "0123456789abcdef",
+  text = `epoch ${epoch}`,
+) {
   const socket = new WebSocket(`${url}/v1/socket`);
   onTestFinished(() => socket.terminate());
   socket.binaryType = "arraybuffer";
@@ -88,10 +94,10 @@ async function joinOnRawSocket(url: string, log: string, epoch = 1) {
     ":method": "POST",
     ":path": `/v1/presence/${log}`,
     ...authorize("ada"),
-    "gemlog-presence-secret": "0123456789abcdef",
+    "gemlog-presence-secret": secret,
     "gemlog-presence-epoch": String(epoch),
   };
-  const value = encodeValue(Buffer.from(`epoch ${epoch}`));
+  const value = encodeValue(Buffer.from(text));
   socket.send(encodeMessage(MessageKind.End, 1, head, value));
   const sendChunk = (chunk: Uint8Array) =>
     socket.send(encodeMessage(MessageKind.ChunkEnd, 1, undefined, chunk));
@@ -206,8 +212,28 @@ test("a listing from a lagging server does not bring back an earlier value", asy
   peers.applyFrame(frames.get("earlier")!, undefined);
 
   expect(texts).toEqual(["later"]);
-  // Without a newer value, the server's counts after the grace period.
-  await pollValue(() => texts).toEqual(["later", "earlier"]);
+  await sleep(4000); // The grace period of a listing is 3 s.
+  expect(texts).toEqual(["later"]);
+});
+
+test("a gateway forwards a later epoch of an equal value", async () => {
+  const log = "notes/order";
+  const watcher = await joinOnRawSocket(urls[0], log, 1, "fedcba9876543210");
+  const orders: string[] = [];
+  watcher.socket.on("message", (data: ArrayBuffer) => {
+    const { body } = decodeMessage(data);
+    if (body[0] === ServerChunk.Frame) {
+      decodeFrame(body.subarray(1)).changes.forEach(({ epoch, value }) =>
+        orders.push(`${epoch}: ${value && decodeText(value)}`),
+      );
+    }
+  });
+  await joinOnRawSocket(urls[1], log, 7);
+  await pollValue(() => orders).toContain("7: epoch 7");
+
+  await joinOnRawSocket(urls[2], log, 8, undefined, "epoch 7");
+
+  await pollValue(() => orders).toContain("8: epoch 7");
 });
 
 test("a tab that acknowledges nothing gets one window, and later only the latest value", async () => {

@@ -5,6 +5,17 @@ import type { PresenceChange, PresenceState } from "./types.js";
 const GRACE_MILLIS = 3000;
 /** Without a server, nothing tells who has left. */
 const OFFLINE_MILLIS = 10_000;
+/** The removed connections whose order is retained. */
+const MAX_REMOVED_COUNT = 10_000;
+
+type Order = Pick<OrderedChange, "epoch" | "sequence">;
+
+function precedes(change: Order, other: Order | undefined): boolean {
+  return (
+    other !== undefined &&
+    (change.epoch - other.epoch || change.sequence - other.sequence) < 0
+  );
+}
 
 /** Turns the frames of successive servers into one sequence of changes. */
 export class PresencePeers {
@@ -15,7 +26,9 @@ export class PresencePeers {
   private unconfirmedIds = new Set<string>();
   /** The change that has set each state. */
   private readonly appliedChanges = new Map<string, OrderedChange>();
-  /** What a lagging server has sent for unconfirmed states. It applies if nothing newer follows in time. */
+  /** The latest order of each removed connection, from the earliest removal on. */
+  private readonly removedOrders = new Map<string, Order>();
+  /** What a lagging server has sent for unconfirmed states. It counts if nothing newer follows in time. */
   private readonly outdatedChanges = new Map<string, OrderedChange>();
   private timer?: ReturnType<typeof setTimeout>;
 
@@ -66,12 +79,10 @@ export class PresencePeers {
   }
 
   /** Each server's changes are in order, but a new one may lag behind the previous one. */
-  private isOutdated({ connectionId, epoch, sequence }: OrderedChange) {
-    const applied = this.appliedChanges.get(connectionId);
+  private isOutdated(change: OrderedChange): boolean {
     return (
-      applied !== undefined &&
-      this.unconfirmedIds.has(connectionId) &&
-      (epoch - applied.epoch || sequence - applied.sequence) < 0
+      this.unconfirmedIds.has(change.connectionId) &&
+      precedes(change, this.appliedChanges.get(change.connectionId))
     );
   }
 
@@ -79,13 +90,21 @@ export class PresencePeers {
   private applyChange(change: OrderedChange): PresenceChange[] {
     const { connectionId, subject, value } = change;
     const previous = this.states.get(connectionId);
+    const latest =
+      this.appliedChanges.get(connectionId) ??
+      this.removedOrders.get(connectionId);
+    const isEarlier = precedes(change, latest);
     this.unconfirmedIds.delete(connectionId);
     this.outdatedChanges.delete(connectionId);
     if (!value) {
-      this.states.delete(connectionId);
-      this.appliedChanges.delete(connectionId);
+      this.recordRemoval(connectionId, isEarlier ? latest! : change);
       return previous ? [{ connectionId, subject: previous.subject }] : [];
     }
+    // The server will send the later state or a removal. One of release 0.3.0 may not, and has no sequences.
+    if (isEarlier && change.sequence > 0) {
+      return [];
+    }
+    this.removedOrders.delete(connectionId);
     this.states.set(connectionId, { connectionId, subject, value });
     this.appliedChanges.set(connectionId, change);
     return previous?.subject !== subject ||
@@ -93,6 +112,19 @@ export class PresencePeers {
       previous.value.some((byte, index) => byte !== value[index])
       ? [{ connectionId, subject, value }]
       : [];
+  }
+
+  private recordRemoval(
+    connectionId: string,
+    { epoch, sequence }: Order,
+  ): void {
+    this.states.delete(connectionId);
+    this.appliedChanges.delete(connectionId);
+    this.removedOrders.set(connectionId, { epoch, sequence });
+    if (this.removedOrders.size > MAX_REMOVED_COUNT) {
+      const [earliestId] = this.removedOrders.keys();
+      this.removedOrders.delete(earliestId!);
+    }
   }
 
   private scheduleRemoval(delayMillis: number): void {

@@ -20,6 +20,15 @@ public interface Presence extends AutoCloseable {
     void onChanges(List<PresenceState> changes);
 
     /**
+     * Whether {@link #onChanges} also receives a state of which only the epoch or the sequence has
+     * changed. A gateway needs those, since its clients ignore a state that precedes one from
+     * another gateway.
+     */
+    default boolean receivesOrderChanges() {
+      return false;
+    }
+
+    /**
      * Says which limit of the server the latest value has exceeded. The previous one stays, until a
      * repetition succeeds.
      */

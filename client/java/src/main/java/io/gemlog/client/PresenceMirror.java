@@ -23,14 +23,17 @@ final class PresenceMirror {
 
   private final EventLoop loop;
   private final Consumer<List<PresenceState>> listener;
+  private final boolean reportsOrderChanges;
   private final Alarm graceAlarm;
   private final Map<Long, PresenceState> statesById = new LinkedHashMap<>(2);
   private final Set<Long> unconfirmedIds = new LinkedHashSet<>(0);
   private boolean listed;
 
-  PresenceMirror(EventLoop loop, Consumer<List<PresenceState>> listener) {
+  PresenceMirror(
+      EventLoop loop, Consumer<List<PresenceState>> listener, boolean reportsOrderChanges) {
     this.loop = loop;
     this.listener = listener;
+    this.reportsOrderChanges = reportsOrderChanges;
     this.graceAlarm = new Alarm(loop, this::removeUnconfirmedStates);
   }
 
@@ -72,7 +75,9 @@ final class PresenceMirror {
     statesById.put(connectionId, state);
     return previous == null
         || !Arrays.equals(previous.value(), state.value())
-        || !previous.subject().equals(state.subject());
+        || !previous.subject().equals(state.subject())
+        || (reportsOrderChanges
+            && (previous.epoch() != state.epoch() || previous.sequence() != state.sequence()));
   }
 
   private void removeUnconfirmedStates() {

@@ -56,7 +56,7 @@ final class PresenceQuery extends Query implements Presence {
     this.loop = engine.loop;
     this.name = name;
     this.listener = listener;
-    this.mirror = new PresenceMirror(loop, this::reportChanges);
+    this.mirror = new PresenceMirror(loop, this::reportChanges, listener.receivesOrderChanges());
     this.writers = new PresenceWriters(loop, this);
   }
 

@@ -7,6 +7,7 @@ import io.gemlog.protocol.presence.PresenceState;
 import io.gemlog.runtime.DeferredTask;
 import io.gemlog.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -41,8 +42,11 @@ final class PresenceWriters {
     /** Whether a task is about to read {@link #value}. Guarded by this. */
     private boolean updateQueued;
 
-    /** Guarded by this. */
-    private long sequence;
+    /**
+     * Rises only with a different value, so that gateways forward no state that a new primary
+     * receives again. Guarded by this.
+     */
+    private long sequence = 1;
 
     /** Whether the listener knows that {@link #value} was refused. Owned by the loop. */
     private boolean refusalReported;
@@ -63,7 +67,7 @@ final class PresenceWriters {
     public void setValue(byte @Nullable [] newValue) {
       PresenceChange.checkValue(newValue);
       synchronized (this) {
-        value = newValue == null ? null : newValue.clone();
+        replaceValue(newValue);
         if (updateQueued) {
           return;
         }
@@ -74,6 +78,13 @@ final class PresenceWriters {
             refusalReported = false;
             queueChange(this, takeChange(/* detaches= */ false));
           });
+    }
+
+    private synchronized void replaceValue(byte @Nullable [] newValue) {
+      if (!Arrays.equals(value, newValue)) {
+        value = newValue == null ? null : newValue.clone();
+        sequence++;
+      }
     }
 
     @Override
@@ -94,7 +105,7 @@ final class PresenceWriters {
           identity.subject(),
           detaches ? null : value,
           detaches && value != null,
-          ++sequence);
+          sequence);
     }
   }
 
@@ -197,6 +208,7 @@ final class PresenceWriters {
   /** Removes the state of {@code writer} before the watch ends. The others linger. */
   void close(@Nullable Writer writer) {
     if (writer != null) {
+      writer.replaceValue(null);
       queueChange(writer, writer.takeChange(/* detaches= */ false).withoutValue());
     }
     sendChanges();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch rises each time the owner moves to another gateway or socket
  * @param subject of the owner's token, or empty on a cluster without credentials
  * @param value null if the connection has left. Nobody may modify it
- * @param sequence orders the values of one epoch. It needs version 4, and is 0 without
+ * @param sequence orders the values of one epoch, from 1 on. It needs version 4, and is 0 without
  */
 public record PresenceState(
     long connectionId, long epoch, String subject, byte @Nullable [] value, long sequence) {

@@ -90,6 +90,11 @@ final class SharedRoom implements Presence.Listener, Presence.DelegateListener {
     }
   }
 
+  @Override
+  public boolean receivesOrderChanges() {
+    return true;
+  }
+
   /** The next request for the awareness log adds the marker again. */
   @Override
   public void onRefusal(String message) {

@@ -230,6 +230,37 @@ final class PresenceScenarioTest extends ClusterScenario {
   }
 
   @Test
+  void gatewayLearnsTheSequenceOfAnEqualValueButNothingFromAFailover() {
+    List<Long> sequences = new ArrayList<>();
+    second
+        .client()
+        .presence(
+            LOG,
+            new Presence.Listener() {
+              @Override
+              public void onChanges(List<PresenceState> changes) {
+                changes.forEach(state -> sequences.add(state.sequence()));
+              }
+
+              @Override
+              public boolean receivesOrderChanges() {
+                return true;
+              }
+            });
+    Presence.Delegate tab = join(first).addDelegate("ada", SECRET, 1, "equal");
+    runFor(ofSeconds(1));
+    tab.setValue(encode("skipped"));
+    tab.setValue(encode("equal"));
+    runFor(ofSeconds(1));
+    tab.setValue(encode("equal"));
+    crash(findPrimary());
+    runFor(ofSeconds(10));
+
+    assertThat(sequences).containsExactly(1L, 3L);
+    assertThat(watcher.events).containsExactly("equal");
+  }
+
+  @Test
   void refusedValueArrivesOnceTheLogHasCapacity() {
     RecordingPresence gateway = join(first);
     List<Presence.Delegate> tabs =
