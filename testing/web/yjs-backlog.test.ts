@@ -295,3 +295,30 @@ test("a destroyed provider reports an edit that the client's close drops", async
     "log=dropped-unobserved has unsaved changes",
   );
 });
+
+test.each([{ isConnected: true }, { isConnected: false }])(
+  "without gc, only a deleted value that no append can hold is omitted, with isConnected=$isConnected",
+  async ({ isConnected }) => {
+    const log = `oversized-${isConnected}`;
+    const load = () =>
+      loadEditor(openClient(url), log, {}, new Y.Doc({ gc: false }));
+    const { provider, doc, text, saveText } = await load();
+    if (!isConnected) {
+      provider.disconnect();
+    }
+    text.insert(0, "deleted");
+    const version = Y.snapshot(doc);
+    doc.getMap("images").set("photo", new Uint8Array(11 << 20));
+    provider.connect();
+    await pollValue(() => provider.error).toMatchObject({ code: "too-large" });
+
+    doc.getMap("images").delete("photo");
+    text.delete(0, text.length);
+    await saveText("later");
+
+    const reader = await load();
+    expect(reader.getText()).toBe("later");
+    const earlier = Y.createDocFromSnapshot(reader.doc, version);
+    expect(earlier.getText().toJSON()).toBe("deleted");
+  },
+);

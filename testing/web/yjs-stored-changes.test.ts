@@ -709,3 +709,44 @@ test("another cluster gets nothing from a destroyed provider, and gets later off
   await offline.waitForState({ saveState: "saved" });
   expect((await loadRoot("foreign/")).getText()).toBe("new");
 });
+
+test.each(["destroy", "close"] as const)(
+  "an offline edit survives a reload if its observer calls %s",
+  async (method) => {
+    const prefix = `observer-${method}/`;
+    const { proxy, tab, page, disconnect } = await saveDocument(prefix);
+    await disconnect();
+
+    await page.handle.evaluate((page, method) => {
+      page.root
+        .getText()
+        .observe(() =>
+          method === "close" ? page.client.close() : page.provider.destroy(),
+        );
+      page.appendText(" last");
+    }, method);
+
+    await flushUnopened(tab, proxy, prefix);
+    expect((await loadRoot(prefix)).getText()).toBe("saved last");
+  },
+);
+
+test("a deleted value of 11 MiB does not block the edits of an unopened subdocument", async () => {
+  const prefix = "lazy-large/";
+  const { proxy, tab, page } = await editSubdocumentOffline(prefix);
+  await page.handle.evaluate((page) => {
+    const images = page.getDocument("page").getMap("images");
+    images.set("photo", new Uint8Array(11 << 20));
+  });
+  await page.handle.evaluate((page) =>
+    page.getDocument("page").getMap("images").delete("photo"),
+  );
+  await page.appendText(" later", "page");
+  await countRecords(tab, prefix); // Waits for the writes, which exceed the backup of an unload.
+
+  const next = await flushUnopened(tab, proxy, prefix);
+
+  expect(await next.getState()).toMatchObject({ errors: [] });
+  const reader = await loadEditor(openClient(url), `${prefix}page`);
+  expect(reader.getText()).toBe("offline later");
+});

@@ -2,8 +2,14 @@ import * as encoding from "lib0/encoding";
 import * as Y from "yjs";
 import { extractDeletions } from "./split-update.js";
 
-/** Encodes an `update` of `doc` again, without the content that `doc` has deleted since. */
-export function omitDeletedContent(update: Uint8Array, doc: Y.Doc): Uint8Array {
+type ItemFilter = (item: Y.Item) => boolean;
+
+/** Encodes an `update` of `doc` again, without the content that `doc` has deleted since, and that `mayOmit` accepts. */
+export function omitDeletedContent(
+  update: Uint8Array,
+  doc: Y.Doc,
+  mayOmit: ItemFilter,
+): Uint8Array {
   const { from, to } = Y.parseUpdateMeta(update);
   const insertions = [...from].flatMap(([client, startClock]) => {
     const endClock = Math.min(
@@ -11,7 +17,7 @@ export function omitDeletedContent(update: Uint8Array, doc: Y.Doc): Uint8Array {
       Y.getState(doc.store, client),
     );
     return startClock < endClock
-      ? [encodeRange(doc, client, startClock, endClock)]
+      ? [encodeRange(doc, client, startClock, endClock, mayOmit)]
       : [];
   });
   return Y.mergeUpdates([extractDeletions(update), ...insertions]);
@@ -23,6 +29,7 @@ function encodeRange(
   client: number,
   startClock: number,
   endClock: number,
+  mayOmit: ItemFilter,
 ): Uint8Array {
   const clientStructs = doc.store.clients.get(client) ?? [];
   const structs = clientStructs.slice(
@@ -36,24 +43,28 @@ function encodeRange(
   encoding.writeVarUint(encoder.restEncoder, startClock);
   for (const struct of structs) {
     const { clock } = struct.id;
-    copyPrefix(doc, struct, Math.min(struct.length, endClock - clock)).write(
-      encoder,
-      Math.max(0, startClock - clock),
-    );
+    copyPrefix(
+      struct,
+      Math.min(struct.length, endClock - clock),
+      mayOmit,
+    ).write(encoder, Math.max(0, startClock - clock));
   }
   encoding.writeVarUint(encoder.restEncoder, 0); // The number of clients with deletions.
   return encoder.toUint8Array();
 }
 
-function copyPrefix(doc: Y.Doc, struct: Y.Item | Y.GC, length: number) {
+function copyPrefix(
+  struct: Y.Item | Y.GC,
+  length: number,
+  mayOmit: ItemFilter,
+) {
   if (!(struct instanceof Y.Item)) {
     return new Y.GC(struct.id, length);
   }
   // An UndoManager retains deleted content, but restores it as new items.
   const collectable =
     struct.deleted &&
-    doc.gc &&
-    doc.gcFilter(struct) &&
+    mayOmit(struct) &&
     !(struct.content instanceof Y.ContentType);
   let content = collectable ? new Y.ContentDeleted(length) : struct.content;
   if (content.getLength() > length) {

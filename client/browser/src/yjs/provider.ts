@@ -374,6 +374,7 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
 
   /** Leaves the client open, which goes on saving the unsaved changes. Only `flush` waits for them. */
   override destroy(): void {
+    this.recordRunningTransaction();
     if (!this.destroyed && !this.tracker.isRetained()) {
       this.store?.ensureCheckpoint();
       if (this.hasOwnChanges()) {
@@ -488,6 +489,14 @@ export class GemlogProvider extends ObservableV2<ProviderEvents> {
     }
     this.scheduleEvents();
   };
+
+  /** An observer may destroy the provider before Yjs emits the update of its transaction. */
+  private recordRunningTransaction(): void {
+    if (this.inTransaction && !this.destroyed) {
+      this.inTransaction = false;
+      this.handleUpdate(Y.encodeStateAsUpdate(this.doc), undefined);
+    }
+  }
 
   /** Follows the removal of content from the unverified content, since the log must have it. */
   private recordUnverifiedEdit(): void {

@@ -2,7 +2,7 @@ import { hasCode, toError, TrimmedError } from "../errors.js";
 import { MAX_BODY_BYTES } from "../http-api.js";
 import { sleep } from "../timing.js";
 import type { Entry } from "../types.js";
-import type { ContentRanges } from "./content-ranges.js";
+import { isIntegrated, type ContentRanges } from "./content-ranges.js";
 import { RETRY_DELAY_MILLIS, type Context } from "./context.js";
 import { omitDeletedContent } from "./deleted-content.js";
 import { tryAdvanceBase } from "./document-reader.js";
@@ -106,6 +106,7 @@ export class UpdateSender {
       }
       this.prependCollectedUpdates();
       this.splitFirstUpdate();
+      this.shrinkFirstUpdate();
       await this.sendBatch(this.queue.updates);
     }
     this.running = false;
@@ -151,6 +152,19 @@ export class UpdateSender {
     }
   }
 
+  /** An update that no append can hold would block all later ones, so even without gc its deleted content goes. */
+  private shrinkFirstUpdate(): void {
+    const { doc } = this.context;
+    const first = this.queue.updates[0]!;
+    if (
+      first.update.length > MAX_UPDATE_BYTES &&
+      isIntegrated(first.update, doc)
+    ) {
+      const update = omitDeletedContent(first.update, doc, () => true);
+      this.queue.updates[0] = { ...first, update };
+    }
+  }
+
   /** The difference may exceed the limit of an append, although none of its transactions does. */
   private splitDifference(difference: Uint8Array): UpdatePart[] {
     const whole = [{ update: difference, isAtomic: false }];
@@ -161,7 +175,11 @@ export class UpdateSender {
           ? this.stored.omitStoredInsertions(update)
           : update;
       return missing.length > MAX_UPDATE_BYTES
-        ? omitDeletedContent(missing, doc)
+        ? omitDeletedContent(
+            missing,
+            doc,
+            (item) => doc.gc && doc.gcFilter(item),
+          )
         : missing;
     };
     const maxBytes = this.isContentRefused()
