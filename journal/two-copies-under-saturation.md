@@ -25,7 +25,7 @@ The promise was once "fewer than three only while there is no spare server". Eac
 | Qualification | Result |
 |---|---|
 | "No server *that could continue the log* reaches two others" | Withdrawn. A witness that reaches two others [copies the shard](sole-member-beside-a-cut-link.md), and former members [recover it](unreached-witnesses.md). |
-| "A lower bound after a retry" | [Narrowed](copy-count-of-a-retry.md). The rest is a known issue, and no longer part of the promise. |
+| "A lower bound after a retry" | [Taken back](copy-count-of-a-retry.md): each outcome stores its count. |
 | A spare server must be *reachable* | Necessary: a primary cannot send a record to any other, and a server that is silent for the timeout cannot be told from a dead one. |
 | The time in which that witness copies the shard | Necessary, unless appends wait |
 

@@ -75,6 +75,9 @@ public final class Primary implements ReplicaRole {
 
   private long timedStartNanos;
 
+  /** Whether the next commit of a receipt may need a {@link Change.CopyCount} first. */
+  private boolean hasOutdatedCopyCount;
+
   /** The end of the current slice while a backlog commits, and otherwise unlimited. */
   private long commitLimit = Long.MAX_VALUE;
 
@@ -105,6 +108,8 @@ public final class Primary implements ReplicaRole {
     this.soleWritesAllowedNanos =
         afterRecovery ? context.loop().getNanoTime() + REJOIN_WAIT_NANOS : 0;
 
+    completeSeal();
+    this.retryCopyCounts = new RetryCopyCounts(storage);
     this.epochStartSequence = beginEpoch();
     this.inheritedTail = storage.getPosition(epochStartSequence - 1);
     this.reportedSequence = epochStartSequence;
@@ -112,20 +117,30 @@ public final class Primary implements ReplicaRole {
     this.announcesCommit = hasNewWitness(List.of());
     this.policy = new MembershipPolicy(context, replica, replicaSet, epochStartSequence);
     this.reads = new ReadQueue(context.reads(), replicaSet);
-    this.retryCopyCounts = new RetryCopyCounts(replica);
     this.listener = context.listeners().createListener(this);
     advanceCommit();
   }
 
-  /** Returns the sequence whose commit makes this primary's storage current. */
-  private long beginEpoch() {
+  private void completeSeal() {
     RecoveryHistory recoveries = replica.getConfiguration().recoveries();
     if (recoveries.getSeal().isAfter(storage.getCommitPosition())) {
       // A salvage of version 0.1.0 left this step to the primary.
       SalvageMerge.completeSeal(storage, recoveries.getSeal());
     }
-    storage.appendRecord(new ShardRecord(epoch, storage.getLastSequence() + 1, null, Change.NONE));
-    return storage.getLastSequence();
+  }
+
+  /** Returns the sequence whose commit makes this primary's storage current. */
+  private long beginEpoch() {
+    long startSequence = storage.getLastSequence() + 1;
+    List<Change> changes = createCopyCountChanges();
+    for (Change change : changes.isEmpty() ? List.of(Change.NONE) : changes) {
+      storage.appendRecord(new ShardRecord(epoch, storage.getLastSequence() + 1, null, change));
+    }
+    return startSequence;
+  }
+
+  private List<Change> createCopyCountChanges() {
+    return replica.hasMinReplicas() ? retryCopyCounts.createChanges(getCopyCount()) : List.of();
   }
 
   public State getState() {
@@ -148,20 +163,18 @@ public final class Primary implements ReplicaRole {
 
   /** Returns the number of members and witnesses that keep a record which commits now. */
   public int getCopyCount() {
-    return excludeSurplusCopies(replica.getCopyCount());
+    // During a move, the member that is about to leave does not count.
+    return Math.min(replica.getCopyCount(), getConfiguration().targets().size());
   }
 
   /**
-   * Returns a number of copies that the record of {@code requestId} had when it committed, or has
-   * now. A {@code requestId} of 0 stands for any record.
+   * Returns the number of copies with which the record of {@code requestId} committed, but at least
+   * those that every record has now, and at most {@link #getCopyCount}. A {@code requestId} of 0
+   * stands for any record.
    */
   public int getCopyCountOfRetry(long clientId, long requestId) {
-    return excludeSurplusCopies(retryCopyCounts.getCopyCount(clientId, requestId));
-  }
-
-  /** During a move, the member that is about to leave does not count. */
-  private int excludeSurplusCopies(int copyCount) {
-    return Math.min(copyCount, getConfiguration().targets().size());
+    int committedCount = retryCopyCounts.getCopyCount(clientId, requestId);
+    return Math.min(Math.max(committedCount, replica.getMinCopyCount()), getCopyCount());
   }
 
   public HistoryMark getHistoryMark() {
@@ -255,6 +268,9 @@ public final class Primary implements ReplicaRole {
       timedSequence = record.sequence();
       timedStartNanos = context.loop().getNanoTime();
     }
+    if (hasOutdatedCopyCount && receipt != null) {
+      recordCopyCount(); // It shares the sync of the write.
+    }
     return record;
   }
 
@@ -278,6 +294,10 @@ public final class Primary implements ReplicaRole {
     // An inherited record could still lose a cold recovery to a tail of an intermediate epoch.
     if (target < epochStartSequence || unstoredChangeCount > 0) {
       return;
+    }
+    // An idle sole member appends nothing, which would raise its floor above the former members.
+    if (hasOutdatedCopyCount && retryCopyCounts.hasUncommittedReceipt(target)) {
+      recordCopyCount();
     }
     // In a short loop of their own, the cache misses of the records overlap.
     for (long sequence = storage.getCommitSequence() + 1; sequence <= target; sequence++) {
@@ -305,6 +325,15 @@ public final class Primary implements ReplicaRole {
       recordBoundary();
     }
     listener.onCommitsFinished();
+  }
+
+  /**
+   * Precedes the next commit point in every stream. Waiting for its acknowledgment could deadlock a
+   * copy whose memory only that commit releases.
+   */
+  private void recordCopyCount() {
+    hasOutdatedCopyCount = false;
+    createCopyCountChanges().forEach(change -> appendRecord(null, change));
   }
 
   /**
@@ -351,6 +380,7 @@ public final class Primary implements ReplicaRole {
       reportedSequence += recordCount;
       context.loads().addRecords(replica.getShard(), recordCount);
     }
+    retryCopyCounts.onTick();
     announceStoredAppointments();
     replicaSet.onTick();
     reads.onTick(context.settings().soleStallTimeoutNanos());
@@ -400,9 +430,9 @@ public final class Primary implements ReplicaRole {
 
   @Override
   public void onReconfigured() {
-    retryCopyCounts.onReconfigured();
     List<OutboundStream> previousCopies = List.copyOf(replicaSet.getCopies());
     replicaSet.onReconfigured();
+    hasOutdatedCopyCount = true;
     if (previousCopies.equals(replicaSet.getCopies())) {
       onProgress();
       return;

@@ -10,7 +10,6 @@ import io.gemlog.protocol.shard.ShardRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +36,18 @@ public final class ClientSessions {
 
   /**
    * The creation time of the encoded session whose outcomes are the {@link EpochHistory}. No
-   * client's session has a negative one. A server without that history treats it as expired.
+   * client's session has a negative one. Its client id is the {@link #getCopyCount}.
    */
   private static final long EPOCH_HISTORY_MILLIS = -1;
 
   /** Marks {@link Outcome#atLogStart} in a stored outcome. Entry numbers have at most 53 bits. */
   private static final long AT_LOG_START_BIT = 1L << 62;
+
+  /** The two bits below that one hold the copy count of the outcome's commit, or 0 if unknown. */
+  private static final int COPY_COUNT_SHIFT = 60;
+
+  private static final int MAX_COPY_COUNT = 3;
+  private static final long COPY_COUNT_MASK = (long) MAX_COPY_COUNT << COPY_COUNT_SHIFT;
 
   private final EpochHistory epochHistory = new EpochHistory();
   private final TtlTimeline ttlTimeline = new TtlTimeline();
@@ -59,6 +64,7 @@ public final class ClientSessions {
   private long horizonMillis;
   private long maxTimestampMillis;
   private long sizeBytes;
+  private int copyCount;
 
   /** Returns the memory of the sessions. Their encoding is at most a sixteenth larger. */
   public long getSizeBytes() {
@@ -89,11 +95,15 @@ public final class ClientSessions {
     return session == null ? 0 : session.lastRequestId;
   }
 
-  /** Returns a copy of {@link #getLastRequestId} for all clients. */
-  public Long2LongHashMap copyLastRequestIds() {
-    Long2LongHashMap requestIds = new Long2LongHashMap(/* missingValue= */ -1);
-    sessionList.forEach(session -> requestIds.put(session.clientId, session.lastRequestId));
-    return requestIds;
+  /** Returns the number of the last {@link Change.CopyCount}, or 0. */
+  public int getCopyCount() {
+    return copyCount;
+  }
+
+  /** Returns the number of copies with which a write committed, or 0 if no outcome records it. */
+  public int getCopyCount(long clientId, long requestId) {
+    Session session = sessions.get(clientId);
+    return session == null ? 0 : session.getCopyCount(requestId);
   }
 
   /**
@@ -163,6 +173,8 @@ public final class ClientSessions {
       }
     } else if (record.change() instanceof Change.TtlTime time) {
       ttlTimeline.addSample(record.sequence(), time.elapsedMillis());
+    } else if (record.change() instanceof Change.CopyCount change) {
+      applyCopyCount(change);
     } else if (record.change() instanceof Change.SessionExpiry expiry) {
       completeSnapshot();
       horizonMillis = Math.max(horizonMillis, expiry.horizonMillis());
@@ -170,6 +182,19 @@ public final class ClientSessions {
       sessionList.removeIf(session -> session.createdMillis < horizonMillis);
       sessionList.trimToSize();
       recomputeSize();
+    }
+  }
+
+  private void applyCopyCount(Change.CopyCount change) {
+    copyCount = Math.min(change.copyCount(), MAX_COPY_COUNT);
+    for (Change.CopyCount.Request request : change.pendingRequests()) {
+      Session session = sessions.get(request.clientId());
+      if (session != null) {
+        if (incompleteSnapshot != null) {
+          incompleteSnapshot.encodeSession(session);
+        }
+        session.setCopyCount(request.requestId(), copyCount);
+      }
     }
   }
 
@@ -183,7 +208,7 @@ public final class ClientSessions {
       }
       sizeBytes -= session.getSizeBytes();
     }
-    session.addReceipt(receipt);
+    session.addReceipt(receipt, copyCount);
     sizeBytes += session.getSizeBytes();
   }
 
@@ -238,6 +263,8 @@ public final class ClientSessions {
       Session session = addSession(clientId);
       session.createdMillis = createdMillis;
       consumer = session::addOutcome;
+    } else {
+      copyCount = (int) clientId;
     }
     for (int index = 0; index < outcomeCount; index++) {
       consumer.accept(reader.readVarLong(), reader.readLong());
@@ -257,7 +284,7 @@ public final class ClientSessions {
           .writeLong(horizonMillis)
           .writeVarLong(sessionList.size() + (commits.isEmpty() ? 0L : 1L));
       if (!commits.isEmpty()) {
-        writer.writeLong(0).writeVarLong(commits.size()).writeLong(EPOCH_HISTORY_MILLIS);
+        writer.writeLong(copyCount).writeVarLong(commits.size()).writeLong(EPOCH_HISTORY_MILLIS);
         for (Position commit : commits) {
           writer.writeVarLong(commit.epoch()).writeLong(commit.sequence());
         }
@@ -327,8 +354,11 @@ public final class ClientSessions {
       return SESSION_BYTES + (long) Long.BYTES * ring.length;
     }
 
-    void addReceipt(Receipt receipt) {
-      long last = receipt.lastEntryNumber() | (receipt.atLogStart() ? AT_LOG_START_BIT : 0);
+    void addReceipt(Receipt receipt, int copyCount) {
+      long last =
+          receipt.lastEntryNumber()
+              | (receipt.atLogStart() ? AT_LOG_START_BIT : 0)
+              | ((long) copyCount << COPY_COUNT_SHIFT);
       if (receipt.requestId() == lastRequestId && count > 0) {
         count--; // One attempt of a write id can have several writes, of which the last counts.
       }
@@ -353,15 +383,43 @@ public final class ClientSessions {
       return ring[getOffset(index)];
     }
 
-    @Nullable Outcome findOutcome(long requestId) {
+    /** Returns the offset in the ring of the outcome of {@code requestId}, or -1. */
+    private int findOutcomeOffset(long requestId) {
       dropReleasedOutcomes();
       int index = findIndex(requestId);
-      if (index == count || getRequestId(index) != requestId) {
+      return index == count || getRequestId(index) != requestId ? -1 : getOffset(index) + 1;
+    }
+
+    private long getOutcomeBits(int offset) {
+      return ring[offset] >= 0 ? ring[offset] : ~ring[offset];
+    }
+
+    @Nullable Outcome findOutcome(long requestId) {
+      int offset = findOutcomeOffset(requestId);
+      if (offset < 0) {
         return null;
       }
-      long outcome = ring[getOffset(index) + 1];
-      long bits = outcome >= 0 ? outcome : ~outcome;
-      return new Outcome(outcome >= 0, bits & ~AT_LOG_START_BIT, (bits & AT_LOG_START_BIT) != 0);
+      long bits = getOutcomeBits(offset);
+      return new Outcome(
+          ring[offset] >= 0,
+          bits & ~(AT_LOG_START_BIT | COPY_COUNT_MASK),
+          (bits & AT_LOG_START_BIT) != 0);
+    }
+
+    int getCopyCount(long requestId) {
+      int offset = findOutcomeOffset(requestId);
+      return offset < 0
+          ? 0
+          : (int) ((getOutcomeBits(offset) & COPY_COUNT_MASK) >> COPY_COUNT_SHIFT);
+    }
+
+    void setCopyCount(long requestId, int copyCount) {
+      int offset = findOutcomeOffset(requestId);
+      if (offset >= 0) {
+        long bits =
+            (getOutcomeBits(offset) & ~COPY_COUNT_MASK) | ((long) copyCount << COPY_COUNT_SHIFT);
+        ring[offset] = ring[offset] >= 0 ? bits : ~bits;
+      }
     }
 
     void writeTo(ByteWriter writer) {

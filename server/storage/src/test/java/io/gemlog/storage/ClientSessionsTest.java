@@ -3,6 +3,7 @@ package io.gemlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.shard.Change;
+import io.gemlog.protocol.shard.Change.CopyCount.Request;
 import io.gemlog.protocol.shard.Position;
 import io.gemlog.protocol.shard.Receipt;
 import io.gemlog.protocol.shard.ShardRecord;
@@ -80,6 +81,30 @@ final class ClientSessionsTest {
         .allMatch(commit -> commit.sequence() == 2 * commit.epoch())
         .endsWith(new Position(99, 198), new Position(100, 200));
     assertThat(sessions.findOutcome(0, 100)).isEqualTo(new Outcome(true, 7, false));
+  }
+
+  @Test
+  void outcomesKeepTheCopyCountOfTheirCommit() {
+    ClientSessions sessions = new ClientSessions();
+    long sequence = 0;
+    for (long id = 1; id <= 5; id++) {
+      Receipt receipt = new Receipt(CLIENT_ID, id, 1, 0, id % 2 == 0, 10 * id, true, null);
+      sessions.applyRecord(new ShardRecord(1, ++sequence, receipt, Change.NONE));
+      if (id == 1 || id == 4) {
+        // Request 2 stands for a held one, which follows a later request.
+        var pending = List.of(new Request(CLIENT_ID, 2), new Request(CLIENT_ID + 1, 3));
+        var change = new Change.CopyCount(id == 1 ? 3 : 2, pending);
+        sessions.applyRecord(new ShardRecord(1, ++sequence, null, change));
+      }
+      sessions = ClientSessions.decode(sessions.encode());
+    }
+
+    int[] expectedCounts = {0, 2, 3, 3, 2};
+    for (int id = 1; id <= 5; id++) {
+      assertThat(sessions.getCopyCount(CLIENT_ID, id)).isEqualTo(expectedCounts[id - 1]);
+      assertThat(sessions.findOutcome(CLIENT_ID, id))
+          .isEqualTo(new Outcome(id % 2 == 0, 10L * id, true));
+    }
   }
 
   @Test

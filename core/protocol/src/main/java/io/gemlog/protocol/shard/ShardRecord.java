@@ -42,7 +42,12 @@ public record ShardRecord(
 
   /** Estimates the memory that this record occupies, for admission control. */
   public int estimateBytes() {
-    int bytes = OVERHEAD_BYTES + (change instanceof LogChange log ? log.estimateBytes() : 0);
+    int bytes = OVERHEAD_BYTES;
+    if (change instanceof LogChange log) {
+      bytes += log.estimateBytes();
+    } else if (change instanceof Change.CopyCount count) {
+      bytes += count.estimateBytes();
+    }
     for (int index = 0; index < slotChanges.size(); index++) {
       bytes += OVERHEAD_BYTES + slotChanges.get(index).estimateBytes();
     }

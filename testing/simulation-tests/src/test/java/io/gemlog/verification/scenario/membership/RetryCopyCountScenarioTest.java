@@ -10,10 +10,11 @@ import io.gemlog.protocol.message.PeerMessage.Acknowledge;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ShardScenario;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shard has had two copies, and has regained the third as a witness. */
 final class RetryCopyCountScenarioTest extends ShardScenario {
@@ -57,24 +58,89 @@ final class RetryCopyCountScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a receipt does not record the copy count of its commit",
-      withExceptions = LowCopyCountError.class)
   void retryOfAWriteThatThePreviousPrimaryCommittedReportsThreeCopies() {
     addWitness();
     var append = appendWithLostResponse();
     replacePrimary();
 
-    int copyCount = awaitRetry(append).copyCount();
-    if (copyCount == 2) {
-      throw new LowCopyCountError();
-    }
-    assertThat(copyCount).isEqualTo(3);
+    assertThat(awaitRetry(append)).isEqualTo(new Acknowledgment(3, 3, 3));
   }
 
-  /** Tells the open bug from a failure of the setup. */
-  private static final class LowCopyCountError extends AssertionError {
-    private static final long serialVersionUID = 1;
+  @Test
+  void retryOfAnEarlierWriteReportsTwoCopiesAtTheNextPrimary() {
+    var append = appendWithLostResponse();
+    addWitness();
+    replacePrimary();
+
+    assertThat(awaitRetry(append)).isEqualTo(new Acknowledgment(3, 3, 2));
+  }
+
+  @Test
+  void retryOfAWriteThatWasPendingWhenTheWitnessArrivedReportsThreeCopies() {
+    var responses = messages.select(WriteResult.class).drop();
+    var acknowledgments = messages.select(Acknowledge.class).from(backup1).drop();
+    var append = client.append(LOG, encode("c"));
+    waitUntil(acknowledgments::wasSent);
+    addWitness();
+    acknowledgments.stopDropping();
+    waitUntil(responses::wasSent);
+    runFor(ofMillis(300));
+    replacePrimary();
+
+    assertThat(awaitRetry(append)).isEqualTo(new Acknowledgment(3, 3, 3));
+  }
+
+  @Test
+  void retryOfAWriteThatWasPendingWhenTheWitnessFailedReportsTwoCopies() {
+    addWitness();
+    powerOff(spare);
+    var append = appendWithLostResponse();
+    addWitness();
+    replacePrimary();
+
+    assertThat(awaitRetry(append)).isEqualTo(new Acknowledgment(3, 3, 2));
+  }
+
+  @Test
+  void retriesReportTheCountsOfTheFirstResponsesUnderLoad() {
+    var responses = messages.select(WriteResult.class).drop();
+    Map<Long, CompletableFuture<Acknowledgment>> appends = new TreeMap<>();
+    restart(spare);
+    for (long number = 3; number < 40; number++) {
+      appends.put(number, client.append(LOG, encode("c")));
+      runFor(ofMillis(10));
+      if (number == 30) {
+        assertThat(getConfiguration().getCopyCount()).isEqualTo(3);
+        powerOff(spare);
+      }
+    }
+    waitUntil(responses.where(result -> result.lastEntryNumber() == 39)::wasSent);
+    Map<Long, Integer> firstCounts = new TreeMap<>();
+    responses
+        .getSent()
+        .forEach(result -> firstCounts.putIfAbsent(result.lastEntryNumber(), result.copyCount()));
+    assertThat(firstCounts).hasSameSizeAs(appends).containsValues(2, 3);
+    addWitness();
+    replacePrimary();
+
+    appends.forEach(
+        (number, append) ->
+            assertThat(awaitRetry(append).copyCount()).isEqualTo(firstCounts.get(number)));
+  }
+
+  @Test
+  void retryAfterARestartOfBothMembersReportsThreeCopies() {
+    addWitness();
+    var append = appendWithLostResponse();
+    messages.select(RequestStream.class).drop();
+    crash(primary);
+    crash(backup1);
+    restart(primary, backup1);
+    waitUntil(
+        () -> getConfiguration().members().size() == 1 && getConfiguration().getCopyCount() == 3);
+    messages.stopDropping();
+
+    assertThat(awaitResult(append).copyCount()).isEqualTo(3);
   }
 
   private void addWitness() {
