@@ -88,11 +88,14 @@ public final class ViewTracker {
   }
 
   /**
-   * Returns whether {@code delta} changes where clients may send requests. The other changes are
-   * far more frequent while replicas move, and clients fetch them after their next ping.
+   * Returns whether {@code delta} changes where or whether clients may send requests. The other
+   * changes are far more frequent while replicas move, and clients fetch them after their next
+   * ping.
    */
   private boolean changesRoutes(ClusterDelta delta) {
-    if (delta.shardCount() != view.getShardCount() || !delta.servers().isEmpty()) {
+    if (delta.shardCount() != view.getShardCount()
+        || !delta.servers().isEmpty()
+        || delta.metadata().awaitsCursorReset() != view.getMetadata().awaitsCursorReset()) {
       return true;
     }
     for (ShardConfiguration configuration : delta.shards()) {
