@@ -45,7 +45,7 @@ The decisions that no server had stored were [closed later](stored-decisions.md)
 
 - Several disks are rolled back across a reboot, and no current copy is intact. Blocking there would block after every power cut.
 - A paused leader can commit one entry that it had prepared before two other controllers were rolled back.
-- If the late server's index is the higher one, the leader still stops for a forced recovery. Servers that registered meanwhile then halt once, and need a restart.
+- If the late server's index is the higher one, the leader still stops for a forced recovery. Servers that registered meanwhile [keep running](halt-after-a-discarded-registration.md).
 
 ## Cost
 

@@ -23,6 +23,7 @@ import io.gemlog.protocol.message.SessionMessage.FetchView;
 import io.gemlog.runtime.EventLoop;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -197,16 +198,17 @@ final class GroupFormation {
 
   private void formNextGeneration(ViewCollection views, long generation) {
     ClusterView adopted = views.selectLatestView();
+    ClusterState logState = replayLog().getState();
     ClusterState state =
-        replayLog()
-            .getState()
-            .adoptView(
-                adopted.getDeltaAfter(0),
-                generation,
-                getAddresses(group.getRespondingControllers()),
-                loop.getClockMillis());
-    AdoptionRules.fenceUncertainShards(
-        state, views.getRunningServerIds(), views.getLostServerIds());
+        logState.adoptView(
+            adopted.getDeltaAfter(0),
+            generation,
+            getAddresses(group.getRespondingControllers()),
+            loop.getClockMillis());
+    Set<Integer> runningServerIds = new HashSet<>(views.getRunningServerIds());
+    runningServerIds.removeAll(
+        AdoptionRules.repeatRegistrations(state, logState.getView(), runningServerIds));
+    AdoptionRules.fenceUncertainShards(state, runningServerIds, views.getLostServerIds());
     group.formGroup(generation, ByteWriter.encode(state::writeTo));
   }
 

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** The rules for incarnations, readiness and the trust in a server's disk. */
 public final class ServerRules {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRules.class);
-  private static final int MAX_RECENT_STARTS = 8;
+  static final int MAX_RECENT_STARTS = 8;
 
   private ServerRules() {}
 

@@ -10,7 +10,8 @@ import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.DiskExchangeScenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A running server has a view with decisions that rolled-back controllers do not continue. */
 final class DiscardedViewScenarioTest extends DiskExchangeScenario {
@@ -23,11 +24,58 @@ final class DiscardedViewScenarioTest extends DiskExchangeScenario {
     super(/* serverCount= */ 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void serverThatRegisteredAfterTheRollbackSurvivesTheForcedRecovery(int startCount) {
+    rollBackControllers();
+    for (int count = 0; count < startCount; count++) {
+      powerOff(backup2);
+      startNodes(List.of(backup2));
+    }
+    var process = backup2.getMachine().getProcess();
+
+    forceRecovery(backup2);
+
+    assertThat(process.getFailure()).isNull();
+    powerOff(primary, backup1, spare);
+    assertEntries("a");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the adopted view lacks the registration, and a process registers only once",
-      withExceptions = SupersededServerError.class)
-  void serverThatRegisteredAfterTheRollbackSurvivesTheForcedRecovery() {
+  void serverThatFirstRegisteredAfterTheRollbackStoresCopiesAfterTheForcedRecovery() {
+    rollBackControllers();
+    cluster.addServer();
+    ClusterNode added = cluster.getServers().getLast();
+    runFor(ofSeconds(10));
+    restart(backup2);
+
+    forceRecovery(added);
+    powerOff(spare, backup2);
+
+    assertThat(append("b").copyCount()).isEqualTo(3);
+  }
+
+  /** Its incarnation is also that of another process, which the adopted view names. */
+  @Test
+  void serverThatRegisteredOnAnOldDiskIsSuperseded() {
+    Snapshot oldDisk = spare.getDisk().takeSnapshot();
+    crash(spare);
+    startNodes(List.of(spare));
+    rollBackControllers();
+    spare.getDisk().restoreSnapshot(oldDisk);
+    startNodes(List.of(spare));
+    crash(spare);
+    startNodes(List.of(spare));
+    var process = spare.getMachine().getProcess();
+    restart(backup2);
+
+    forceRecovery(spare);
+
+    assertThat(process.getFailure()).hasMessageContaining("was superseded");
+  }
+
+  /** Stops all servers, of which {@code primary} and {@code backup1} have the latest view. */
+  private void rollBackControllers() {
     powerOff(backup2, spare);
     for (int count = 0; count < 3; count++) {
       crash(backup1);
@@ -36,23 +84,13 @@ final class DiscardedViewScenarioTest extends DiskExchangeScenario {
     powerOff(primary, backup1);
     network.removeObserver(cluster.getMonitor());
     restartOnDisks(controllers, oldDisks);
-    startNodes(List.of(backup2));
-    var process = backup2.getMachine().getProcess();
-    backup2.endSupervision();
-    startNodes(List.of(primary, backup1, spare));
-
-    awaitResult(cluster.getAdmin().forceRecovery());
-    runFor(ofSeconds(10));
-
-    if (String.valueOf(process.getFailure()).contains("was superseded")) {
-      throw new SupersededServerError();
-    }
-    assertThat(process.getFailure()).isNull();
   }
 
-  /** Tells the open bug from a failure of the setup. */
-  private static final class SupersededServerError extends AssertionError {
-    private static final long serialVersionUID = 1;
+  private void forceRecovery(ClusterNode registered) {
+    registered.endSupervision();
+    startNodes(List.of(primary, backup1, spare));
+    awaitResult(cluster.getAdmin().forceRecovery());
+    runFor(ofSeconds(10));
   }
 
   @Test
