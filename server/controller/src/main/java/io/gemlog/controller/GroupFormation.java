@@ -208,7 +208,7 @@ final class GroupFormation {
     Set<Integer> runningServerIds = new HashSet<>(views.getRunningServerIds());
     runningServerIds.removeAll(
         AdoptionRules.repeatRegistrations(state, logState.getView(), runningServerIds));
-    AdoptionRules.fenceUncertainShards(state, runningServerIds, views.getLostServerIds());
+    AdoptionRules.fenceUncertainShards(state, logState, runningServerIds, views.getLostServerIds());
     group.formGroup(generation, ByteWriter.encode(state::writeTo));
   }
 

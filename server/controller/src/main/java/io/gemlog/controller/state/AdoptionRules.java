@@ -90,11 +90,15 @@ public final class AdoptionRules {
    * Declares {@code lostServerIds} lost, and fences each shard that has a server outside {@code
    * runningServerIds}. Such a server may have acted on a configuration that it did not store. A
    * lost one has not even shown those that it stored, so its shards also wait for an operator. So
-   * do those of a server whose view was lost in an unfinished wait after a reboot.
+   * do those of a server whose view {@code logState} has lost in an unfinished wait after a reboot.
    */
   public static void fenceUncertainShards(
-      ClusterState state, Set<Integer> runningServerIds, List<Integer> lostServerIds) {
+      ClusterState state,
+      ClusterState logState,
+      Set<Integer> runningServerIds,
+      List<Integer> lostServerIds) {
     ClusterView view = state.getView();
+    Set<Integer> knownLossIds = LostViewRules.selectKnownLosses(state, logState);
     Set<Integer> newlyLostIds =
         lostServerIds.stream()
             .map(view::getServer)
@@ -111,9 +115,16 @@ public final class AdoptionRules {
         details.floor = fence.floor();
       }
       details.forgetLostViews();
+      // A successor of the fence for a lost view shows by itself whether it still awaits an
+      // operator.
+      Set<Integer> decidedLossIds =
+          LostViewRules.followsFence(logState, adopted) ? knownLossIds : Set.of();
       boolean mayBeSuperseded =
           adopted.getServerIds().stream()
-              .anyMatch(id -> newlyLostIds.contains(id) || LostViewRules.isViewLost(state, id));
+              .anyMatch(
+                  id ->
+                      newlyLostIds.contains(id)
+                          || (LostViewRules.isViewLost(state, id) && !decidedLossIds.contains(id)));
       if (!mayBeSuperseded && runningServerIds.containsAll(adopted.getServerIds())) {
         details.floorExact =
             !adopted.mayBeSuperseded()

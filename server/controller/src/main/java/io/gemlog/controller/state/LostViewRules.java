@@ -5,7 +5,9 @@ import io.gemlog.protocol.cluster.Fence;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
 import io.gemlog.protocol.cluster.ShardConfiguration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -48,6 +50,32 @@ public final class LostViewRules {
   static boolean isViewLost(ClusterState state, int serverId) {
     return state.getView().findServer(serverId) != null
         && state.getServerDetails(serverId).lostViewIndex > 0;
+  }
+
+  /**
+   * Returns the servers whose lost view is from a disk that the view of {@code adopted} has given
+   * up too, and that have started in no other history since. They have lost no later view.
+   */
+  static Set<Integer> selectKnownLosses(ClusterState adopted, ClusterState logState) {
+    Set<Integer> serverIds = new HashSet<>();
+    for (ServerInfo logged : logState.getView().getServers()) {
+      int id = logged.id();
+      if (isViewLost(adopted, id)
+          && !adopted.hasDiskOf(new Member(id, adopted.getServerDetails(id).lostViewIncarnation))
+          && adopted.getView().getServer(id).recentStarts().stream()
+              .anyMatch(start -> start.processId() == logged.processId())) {
+        serverIds.add(id);
+      }
+    }
+    return serverIds;
+  }
+
+  /** Returns whether {@code logState} has fenced an earlier version of {@code shard} for a loss. */
+  static boolean followsFence(ClusterState logState, ShardConfiguration shard) {
+    ShardConfiguration logged = logState.findShard(shard.shard());
+    return logged != null
+        && logged.version() < shard.version()
+        && logState.getShardDetails(shard.shard()).awaitsLostDisks;
   }
 
   /** Returns whether a lost view can still decide how some shard continues. */

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.runtime.Settings;
+import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.scenario.ClusterScenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A power cut has cost a disk, and the operator has reopened only one of its two shards. */
 final class EarlierLostViewScenarioTest extends ClusterScenario {
@@ -17,11 +20,7 @@ final class EarlierLostViewScenarioTest extends ClusterScenario {
 
   @Test
   void nextPowerCutBlocksOnlyTheOtherShard() {
-    runFor(ofSeconds(2));
-    cluster.getNodes().forEach(this::powerOff);
-    wipe(cluster.getServer(1));
-    restartNodes();
-    assertThat(listBlockedShards()).containsExactly(0, 1);
+    loseDiskInPowerCut();
     awaitResult(cluster.getAdmin().reopen(0));
     runFor(ofSeconds(10));
 
@@ -31,6 +30,71 @@ final class EarlierLostViewScenarioTest extends ClusterScenario {
     assertThat(listBlockedShards()).containsExactly(1);
     awaitResult(cluster.getAdmin().reopen(1));
     recoverCluster();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackOfTheControllersBlocksOnlyTheOtherShard(boolean logHasReopening) {
+    loseDiskInPowerCut();
+    List<Snapshot> oldDisks = copyControllerDisks();
+    awaitResult(cluster.getAdmin().reopen(0));
+    runFor(ofSeconds(10));
+    if (logHasReopening) {
+      oldDisks = copyControllerDisks();
+      crash(cluster.getServer(2));
+      restartNodes();
+    }
+
+    powerOffAndRollBack(oldDisks);
+    restartNodes();
+    awaitResult(cluster.getAdmin().forceRecovery());
+    runFor(ofSeconds(15));
+
+    assertThat(listBlockedShards()).containsExactly(1);
+    awaitResult(cluster.getAdmin().reopen(1));
+    runFor(ofSeconds(10));
+    assertThat(listBlockedShards()).isEmpty();
+  }
+
+  /** The server may have continued the reopened shard alone on its second disk. */
+  @Test
+  void secondLostDiskBlocksTheReopenedShardAgain() {
+    loseDiskInPowerCut();
+    List<Snapshot> oldDisks = copyControllerDisks();
+    awaitResult(cluster.getAdmin().reopen(0));
+    runFor(ofSeconds(10));
+
+    powerOffAndRollBack(oldDisks);
+    wipe(cluster.getServer(1));
+    cluster.getControllers().forEach(this::restart);
+    restart(cluster.getServer(1));
+    runFor(ofSeconds(10));
+    cluster.getServer(1).markDeclaredLost();
+    restartNodes();
+    awaitResult(cluster.getAdmin().forceRecovery());
+    runFor(ofSeconds(30));
+
+    assertThat(listBlockedShards()).containsExactly(0, 1);
+  }
+
+  private void powerOffAndRollBack(List<Snapshot> controllerDisks) {
+    cluster.getNodes().forEach(this::powerOff);
+    network.removeObserver(cluster.getMonitor());
+    for (int index = 0; index < controllerDisks.size(); index++) {
+      cluster.getControllers().get(index).getDisk().restoreSnapshot(controllerDisks.get(index));
+    }
+  }
+
+  private List<Snapshot> copyControllerDisks() {
+    return cluster.getControllers().stream().map(node -> node.getDisk().takeSnapshot()).toList();
+  }
+
+  private void loseDiskInPowerCut() {
+    runFor(ofSeconds(2));
+    cluster.getNodes().forEach(this::powerOff);
+    wipe(cluster.getServer(1));
+    restartNodes();
+    assertThat(listBlockedShards()).containsExactly(0, 1);
   }
 
   private void restartNodes() {
