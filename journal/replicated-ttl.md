@@ -38,9 +38,11 @@ That stays within a tenth for ten changes of primary in one TTL, and with a TTL 
 - After 300,000 samples, which is 35 days, the timeline takes under 5 KB in each checkpoint.
 - The upgrade restarts each TTL once more, since older releases wrote no sample.
 
-## Two open bugs
+## Slow commits
 
-**A saturated shard's TTLs stop.** A tester (a model) saw one end 54 s late under saturation and faults. The simulator shows a mechanism, which was not confirmed on that run: the clock [stops](HC2-ttl-during-outage.md) once a commit has taken 400 ms, and then for as long again. With syncs of 800 ms, every append succeeds, and a log with a TTL of 10 s still exists after 30 s. Omitting the second pause after short stalls was rejected: the retry of a refused access would then find its log deleted, and a late expiry loses nothing. `TtlFailoverScenarioTest.ttlRunsWhileSlowCommitsSucceed` is expected to fail.
+A saturated shard's TTLs [stopped](ttl-under-slow-commits.md), which a second clock has fixed.
+
+## An open bug
 
 **Reads below `min-replicas`.** A read must leave a trace that the next primary finds. The empty change could be replicated to the remaining copies without a commit. But a primary that starts below `min-replicas` has no pending tail, takes inherited records for undecided, and would keep one record for each log in every checkpoint. One record that restarts all TTLs would let a weekly outage keep a TTL of 30 days from ending. Neither was built.
 

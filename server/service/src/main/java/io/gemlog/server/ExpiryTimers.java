@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class ExpiryTimers {
   /** A timer and its entries in three collections, without the bytes of its name. */
-  private static final int TIMER_BYTES = 224;
+  private static final int TIMER_BYTES = 232;
 
   private static final long MIN_SCAN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -25,15 +25,20 @@ final class ExpiryTimers {
     final LogExpiry owner;
     final LogName name;
     long accessNanos;
+
+    /** The {@link LogExpiry.AccessTimes#getSkippedNanos} at or after the access. */
+    long skippedNanos;
+
     long retentionDueNanos = LogRetention.NO_CHECK;
 
     /** Changes only while the timer is in no sorted set. */
     long dueNanos = Long.MAX_VALUE;
 
-    Timer(LogExpiry owner, LogName name, long accessNanos) {
+    Timer(LogExpiry owner, LogName name, long accessNanos, long skippedNanos) {
       this.owner = owner;
       this.name = name;
       this.accessNanos = accessNanos;
+      this.skippedNanos = skippedNanos;
     }
   }
 

@@ -44,9 +44,15 @@ final class LogExpiry {
   /** Exceeds the difference between a server's own clock and the median. */
   private static final long MAX_CLOCK_STEP_MILLIS = 2_000;
 
+  /** Short stalls delay a TTL by at most this, in which a delayed or repeated access arrives. */
+  private static final long MAX_SKIPPED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** The clock of the TTLs, and what is known about a log that has no timer. */
   interface AccessTimes {
     long getNanos();
+
+    /** Returns for how long that clock has stopped for short stalls, as opposed to outages. */
+    long getSkippedNanos();
 
     /** Returns a time after which no primary has answered an access to a log with a TTL. */
     long getMaxAccessNanos(LogName name, LogState state);
@@ -92,7 +98,7 @@ final class LogExpiry {
   }
 
   boolean isExpired(LogName name, LogState state) {
-    return canExpire(state) && getRemainingNanos(getAccessNanos(name, state), state) <= 0;
+    return canExpire(state) && getRemainingNanos(getTimer(name, state), state) <= 0;
   }
 
   /** Restarts the TTL of a log, if it has one. */
@@ -100,6 +106,7 @@ final class LogExpiry {
     if (needsTimer(state)) {
       Timer timer = getTimer(name, state);
       timer.accessNanos = accessTimes.getNanos();
+      timer.skippedNanos = accessTimes.getSkippedNanos();
       scheduleAfterRequest(timer, state);
     }
   }
@@ -206,7 +213,7 @@ final class LogExpiry {
   /** Returns the log's timer, or a new one that {@link #scheduleTimer} adds if it has work. */
   private Timer getTimer(LogName name, LogState state) {
     Timer timer = timersByName.get(name);
-    return timer == null ? new Timer(this, name, getAccessNanos(name, state)) : timer;
+    return timer == null ? createTimer(name, state) : timer;
   }
 
   private void scheduleAfterRequest(Timer timer, LogState state) {
@@ -232,7 +239,7 @@ final class LogExpiry {
     scheduleRetention(timer, LogRetention.getIntervalNanos(state));
     long dueNanos = timer.retentionDueNanos;
     if (canExpire(state)) {
-      dueNanos = Math.min(dueNanos, getDueNanos(getRemainingNanos(timer.accessNanos, state)));
+      dueNanos = Math.min(dueNanos, getDueNanos(getRemainingNanos(timer, state)));
     }
     if (getNumber(state, EXPIRES_AT_MILLIS) >= 0) {
       clockOffsetMillis = Math.min(clockOffsetMillis, getClockOffsetMillis());
@@ -257,18 +264,20 @@ final class LogExpiry {
     }
   }
 
-  private long getAccessNanos(LogName name, LogState state) {
-    Timer timer = timersByName.get(name);
-    return timer == null
-        ? Math.min(sharedAccessNanos, accessTimes.getMaxAccessNanos(name, state))
-        : timer.accessNanos;
+  private Timer createTimer(LogName name, LogState state) {
+    long accessNanos = Math.min(sharedAccessNanos, accessTimes.getMaxAccessNanos(name, state));
+    return new Timer(this, name, accessNanos, accessTimes.getSkippedNanos());
   }
 
-  private long getRemainingNanos(long accessNanos, LogState state) {
+  private long getRemainingNanos(Timer timer, LogState state) {
     long remainingNanos = Long.MAX_VALUE;
     long ttlSeconds = getNumber(state, TTL_SECONDS);
     if (ttlSeconds >= 0) {
-      long idleNanos = accessTimes.getNanos() - accessNanos;
+      long skippedNanos = accessTimes.getSkippedNanos() - timer.skippedNanos;
+      long idleNanos =
+          accessTimes.getNanos()
+              - timer.accessNanos
+              + Math.max(0, skippedNanos - MAX_SKIPPED_NANOS);
       remainingNanos = TimeUnit.SECONDS.toNanos(ttlSeconds) - idleNanos;
     }
     return Math.min(remainingNanos, getNanosUntilExpiryTime(state, clock));

@@ -52,16 +52,26 @@ final class TtlRecorder implements LogExpiry.AccessTimes {
   private static final long MIN_INTERVAL_MILLIS = 50;
   private static final long MAX_INTERVAL_MILLIS = 10_000;
 
+  /** A longer stall is an outage. */
+  private static final long MAX_SHORT_STALL_NANOS = SECONDS.toNanos(2);
+
+  private final EventLoop loop;
   private final EntryClock entryClock;
   private final Primary primary;
   private final ShardStorage storage;
   private final PendingLogs pendingLogs;
   private final TtlClock clock;
+
+  /** Stops only for outages. No sample has its time, since slow commits would cover no read. */
+  private final TtlClock outageClock;
+
   private final long takeoverMillis;
+  private long lastAvailableNanos;
   private long lastSampleMillis;
 
   /** The storage must have no uncommitted sample. */
   TtlRecorder(EventLoop loop, Primary primary, PendingLogs pendingLogs, EntryClock entryClock) {
+    this.loop = loop;
     this.entryClock = entryClock;
     this.primary = primary;
     this.storage = primary.getStorage();
@@ -69,6 +79,8 @@ final class TtlRecorder implements LogExpiry.AccessTimes {
     this.lastSampleMillis = storage.getSessions().getTtlTimeline().getLastMillis();
     this.takeoverMillis = lastSampleMillis;
     this.clock = new TtlClock(loop, MILLISECONDS.toNanos(lastSampleMillis));
+    this.outageClock = new TtlClock(loop, MILLISECONDS.toNanos(lastSampleMillis));
+    this.lastAvailableNanos = loop.getNanoTime();
   }
 
   @Override
@@ -76,12 +88,21 @@ final class TtlRecorder implements LogExpiry.AccessTimes {
     return clock.getNanos();
   }
 
+  @Override
+  public long getSkippedNanos() {
+    return outageClock.getNanos() - clock.getNanos();
+  }
+
   void resumeClock() {
     clock.resume();
+    outageClock.resume();
   }
 
   void onTick() {
-    clock.onTick(primary.isStalled());
+    boolean stalled = primary.isStalled();
+    lastAvailableNanos = stalled ? lastAvailableNanos : loop.getNanoTime();
+    clock.onTick(stalled);
+    outageClock.onTick(loop.getNanoTime() - lastAvailableNanos > MAX_SHORT_STALL_NANOS);
     appendSampleIfDue(storage.getMinTtlSeconds());
   }
 

@@ -104,6 +104,11 @@ class LogExpiryTest {
           }
 
           @Override
+          public long getSkippedNanos() {
+            return 0;
+          }
+
+          @Override
           public long getMaxAccessNanos(LogName name, LogState state) {
             return getNanos();
           }

@@ -20,7 +20,6 @@ import java.util.Map;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A TTL continues across changes of the primary. Reading a log's state does not restart it. */
 final class TtlFailoverScenarioTest extends ShardScenario {
@@ -64,25 +63,46 @@ final class TtlFailoverScenarioTest extends ShardScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each commit that takes over 400 ms counts as an outage",
-      withExceptions = LateExpiryError.class)
   void ttlRunsWhileSlowCommitsSucceed() {
     updateProperty(TTL_SECONDS, "10");
     cluster.getServers().forEach(server -> server.getDisk().setLatency(Delay.ofMillis(800, 900)));
 
-    long endNanos = simulation.getNowNanos() + ofSeconds(30).toNanos();
-    while (simulation.getNowNanos() < endNanos) {
-      awaitResult(client.append("other", encode("a")));
-    }
+    appendToOtherLog(ofSeconds(30));
 
-    if (awaitResult(client.getState(LOG)).exists()) {
-      throw new LateExpiryError();
+    assertThat(awaitResult(client.getState(LOG)).exists()).isFalse();
+  }
+
+  @Test
+  void slowCommitsDelayATtlByAtMostTenSecondsAfterEachAccess() {
+    cluster.getServers().forEach(server -> server.getDisk().setLatency(Delay.ofMillis(800, 900)));
+    appendToOtherLog(TTL.multipliedBy(3).dividedBy(4));
+    readEntries();
+
+    appendToOtherLog(TTL.minus(getIdleTime()));
+    assertThat(awaitResult(client.getState(LOG)).exists()).isTrue();
+    appendToOtherLog(ofSeconds(10 + 3));
+    assertThat(awaitResult(client.getState(LOG)).exists()).isFalse();
+  }
+
+  @Test
+  void logInUseOutlastsSlowCommitsAndAnOutageAmongThem() {
+    updateProperty(TTL_SECONDS, "1");
+    cluster.getServers().forEach(server -> server.getDisk().setLatency(Delay.ofMillis(800, 900)));
+
+    for (int count = 0; count < 30; count++) {
+      if (count == 20) {
+        cluster.getServers().forEach(server -> server.getDisk().stall(ofSeconds(15)));
+      }
+      awaitResult(client.append("other", encode("a")));
+      assertEntries("a");
     }
   }
 
-  private static final class LateExpiryError extends AssertionError {
-    private static final long serialVersionUID = 1;
+  private void appendToOtherLog(Duration duration) {
+    long endNanos = simulation.getNowNanos() + duration.toNanos();
+    while (simulation.getNowNanos() < endNanos) {
+      awaitResult(client.append("other", encode("a")));
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.replication.ReplicationSettings;
 import io.gemlog.runtime.Settings;
+import io.gemlog.verification.scenario.OpenBugError;
 import io.gemlog.verification.scenario.ShardScenario;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,11 +33,16 @@ final class TtlReadWithoutCommitScenarioTest extends ShardScenario {
   @Test
   @ExpectedToFail(
       value = "a read of an idle log with a TTL must first commit an empty change",
-      withExceptions = AssertionError.class)
+      withExceptions = OpenBugError.class)
   void idleLogWithATtlIsReadable() {
     var read = client.read(LOG, 1, 1);
     runFor(ofSeconds(35));
 
-    assertThat(read).isCompletedWithValueMatching(slice -> slice.entries().size() == 1);
+    if (read.isCompletedExceptionally()) {
+      assertThat(read.exceptionNow()).hasMessageContaining("the restart of the TTL");
+    }
+    assertThat(read).isDone();
+    OpenBugError.checkOpenBug(
+        () -> assertThat(read).isCompletedWithValueMatching(slice -> slice.entries().size() == 1));
   }
 }
