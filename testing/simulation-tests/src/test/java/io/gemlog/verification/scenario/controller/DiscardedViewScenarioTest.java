@@ -47,7 +47,6 @@ final class DiscardedViewScenarioTest extends DiskExchangeScenario {
     cluster.addServer();
     ClusterNode added = cluster.getServers().getLast();
     runFor(ofSeconds(10));
-    restart(backup2);
 
     forceRecovery(added);
     powerOff(spare, backup2);
@@ -67,7 +66,6 @@ final class DiscardedViewScenarioTest extends DiskExchangeScenario {
     crash(spare);
     startNodes(List.of(spare));
     var process = spare.getMachine().getProcess();
-    restart(backup2);
 
     forceRecovery(spare);
 
@@ -88,7 +86,8 @@ final class DiscardedViewScenarioTest extends DiskExchangeScenario {
 
   private void forceRecovery(ClusterNode registered) {
     registered.endSupervision();
-    startNodes(List.of(primary, backup1, spare));
+    startNodes(List.of(primary, backup1));
+    restart(backup2, spare);
     awaitResult(cluster.getAdmin().forceRecovery());
     runFor(ofSeconds(10));
   }

@@ -138,9 +138,8 @@ final class RetryCopyCountScenarioTest extends ShardScenario {
     restart(primary, backup1);
     waitUntil(
         () -> getConfiguration().members().size() == 1 && getConfiguration().getCopyCount() == 3);
-    messages.stopDropping();
 
-    assertThat(awaitResult(append).copyCount()).isEqualTo(3);
+    assertThat(awaitRetry(append).copyCount()).isEqualTo(3);
   }
 
   private void addWitness() {
@@ -168,7 +167,9 @@ final class RetryCopyCountScenarioTest extends ShardScenario {
 
   private Acknowledgment awaitRetry(CompletableFuture<Acknowledgment> append) {
     messages.stopDropping();
-    network.resetConnections(caller.machine(), primary.getMachine());
+    for (ClusterNode server : cluster.getServers()) {
+      network.resetConnections(caller.machine(), server.getMachine());
+    }
     return awaitResult(append);
   }
 }
