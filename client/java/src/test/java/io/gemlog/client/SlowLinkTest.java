@@ -3,6 +3,7 @@ package io.gemlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.Address;
+import io.gemlog.protocol.Failures;
 import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.netty.NettyRuntime;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -86,7 +86,7 @@ class SlowLinkTest {
   @Test
   @ExpectedToFail(
       value = "a connection sends whole requests in order",
-      withExceptions = CompletionException.class)
+      withExceptions = BlockedAppendError.class)
   void smallAppendPassesALongUploadToAnotherLog() {
     client.append("small", new byte[1]).join();
     slow = true;
@@ -94,7 +94,16 @@ class SlowLinkTest {
 
     var append = client.withTimeout(Duration.ofMillis(500)).append("small", new byte[1]);
 
+    Throwable failure = append.handle((_, cause) -> cause).join();
+    if (failure != null) {
+      assertThat(Failures.unwrapFailure(failure)).isInstanceOf(GemlogException.class);
+      throw new BlockedAppendError();
+    }
     assertThat(append.join().lastEntryNumber()).isEqualTo(2);
+  }
+
+  private static final class BlockedAppendError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   private Void acceptConnections(Address address) throws IOException {

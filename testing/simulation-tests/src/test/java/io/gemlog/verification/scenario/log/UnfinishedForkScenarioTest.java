@@ -8,6 +8,7 @@ import io.gemlog.client.ConflictException;
 import io.gemlog.client.DeletedException;
 import io.gemlog.client.GemlogClient;
 import io.gemlog.client.LogSlice;
+import io.gemlog.protocol.Failures;
 import io.gemlog.protocol.ForkProperties;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogCursor;
@@ -26,13 +27,13 @@ import io.gemlog.protocol.snapshot.SnapshotId;
 import io.gemlog.simulation.FileSearch;
 import io.gemlog.simulation.SimulatedMachine;
 import io.gemlog.simulation.SimulatedProcess;
+import io.gemlog.verification.scenario.OpenBugError;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,14 +143,17 @@ final class UnfinishedForkScenarioTest extends ShardScenario {
   @Test
   @ExpectedToFail(
       value = "a name never reuses the entry numbers of a discarded copy",
-      withExceptions = ConflictException.class)
-  void deletedCopyCanBeRepeated() throws Throwable {
+      withExceptions = OpenBugError.class)
+  void deletedCopyCanBeRepeated() {
     interruptFork();
     awaitResult(client.delete(FORK));
     Throwable failure = awaitResult(forker.fork(LOG, FORK).handle((_, cause) -> cause));
     if (failure != null) {
-      throw failure instanceof CompletionException ? failure.getCause() : failure;
+      assertThat(Failures.unwrapFailure(failure))
+          .isInstanceOf(ConflictException.class)
+          .hasMessageContaining("has used entry numbers through 3");
     }
+    OpenBugError.checkOpenBug(() -> assertThat(failure).isNull());
     assertThat(readFork()).containsExactly("a", "b", "c", "d");
   }
 
