@@ -2,6 +2,7 @@ package io.gemlog.server;
 
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.cluster.IndexSpace;
@@ -25,9 +26,17 @@ final class LogLimits {
     if (append.entries().count() > 0 && after.getKeyCount() > before.getKeyCount()) {
       limitBytes = Limits.MAX_NEW_KEY_PROPERTIES_BYTES;
     }
-    return after.estimateBytes() > Math.max(limitBytes, before.estimateBytes())
-        ? "log properties bytes=" + after.estimateBytes() + " exceeds the limit of " + limitBytes
+    return after.estimateBytes() > limitBytes
+            && countBytes(after) > Math.max(limitBytes, countBytes(before))
+        ? "log properties bytes=" + countBytes(after) + " exceeds the limit of " + limitBytes
         : null;
+  }
+
+  /** Omits the {@link LogStart}, which a trim adds beyond the limit and a restore writes again. */
+  private static int countBytes(LogProperties properties) {
+    return properties.getValue(LogStart.KEY).length() > LogStart.TRIMMED.getValue().length()
+        ? properties.estimateBytes()
+        : LogStart.omitKey(properties).estimateBytes();
   }
 
   /**

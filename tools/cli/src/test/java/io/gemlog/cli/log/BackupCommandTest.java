@@ -609,6 +609,31 @@ class BackupCommandTest {
     restoreWithPendingLimit(12 << 20);
   }
 
+  @Test
+  void restoresALogThatWasTrimmedAtItsLimitOfProperties() throws IOException {
+    client.appendBatch("full", List.of(encode("a"), encode("b"))).join();
+    Map<String, String> values = new HashMap<>();
+    while (values.size() < 18) {
+      values.put("filler" + values.size(), "x".repeat(250_000));
+    }
+    values.put("last", "x".repeat(100_000));
+    int freeBytes = Limits.MAX_LOG_PROPERTIES_BYTES - LogProperties.of(values).estimateBytes();
+    values.put("last", "x".repeat(100_000 + freeBytes));
+    values.forEach(
+        (key, value) ->
+            client
+                .appendBatchIf(
+                    "full", WriteCondition.NONE, List.of(), LogProperties.of(Map.of(key, value)))
+                .join());
+    client.trim("full", 2).join();
+    runBackup(source, "export").assertSuccess();
+    LocalCluster target = startCluster(1, 1);
+
+    runBackup(target, "restore").assertSuccess();
+
+    runBackup(target, "verify", "--compare").assertSuccess();
+  }
+
   private void restoreWithPendingLimit(int maxPendingBytes) throws Exception {
     LocalCluster target = startCluster(1, 1);
     BackupDirectory files = new BackupDirectory(backup);
