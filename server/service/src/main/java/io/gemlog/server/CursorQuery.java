@@ -55,6 +55,11 @@ final class CursorQuery extends Query<ClientMessage> {
   }
 
   @Override
+  LogName getLogName() {
+    return name;
+  }
+
+  @Override
   void readStorage(ShardStorage storage) {
     LogState state = getState();
     String delay = shard.findReadDelay(name, state, /* resetTtl= */ false);
@@ -139,7 +144,7 @@ final class CursorQuery extends Query<ClientMessage> {
             /* maxBytes= */ 1,
             withResultHandler(
                 page -> {
-                  if (shard.isReadable()) {
+                  if (tryLoadState()) {
                     handler.accept(page.changes().isEmpty() ? null : page.changes().getFirst());
                   } else {
                     executeQuery();

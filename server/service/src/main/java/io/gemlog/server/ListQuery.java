@@ -173,7 +173,10 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
   private void sendSurvivingNames(NameRange.Page page) {
     List<LogName> names =
         page.names().stream()
-            .filter(name -> shard.getSealedLogs().getLogState(name).exists())
+            .filter(
+                name ->
+                    shard.getStorage().hasLog(name)
+                        && shard.getSealedLogs().getLogState(name).exists())
             .toList();
     if (names.isEmpty() && !page.last()) {
       omittedName = page.names().getLast();
@@ -209,7 +212,8 @@ final class ListQuery implements ReadCallback, ListingQueue.Listing {
     String firstDelay = null;
     for (LogName name : names) {
       String delay =
-          shard.findReadDelay(name, shard.getStorage().getLogState(name), /* resetTtl= */ false);
+          shard.findReadDelay(
+              name, shard.getStorage().getLiveLogState(name), /* resetTtl= */ false);
       firstDelay = firstDelay == null ? delay : firstDelay;
     }
     return firstDelay;

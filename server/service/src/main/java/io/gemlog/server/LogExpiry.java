@@ -187,7 +187,7 @@ final class LogExpiry {
         || scannedCheckCount >= LogRetention.MAX_RUNNING_CHECKS) {
       return false;
     }
-    LogState state = storage.getLogState(name);
+    LogState state = storage.getLiveLogState(name);
     if (!needsTimer(state)) {
       return true;
     }

@@ -67,6 +67,8 @@ final class LogInspector {
       responder.accept(AdminResult.ofRetry("the server is not the primary"));
     } else if (services.inspectionCount == MAX_RUNNING_COUNT) {
       responder.accept(AdminResult.ofRetry("inspections exceed the limit of " + MAX_RUNNING_COUNT));
+    } else if (!shard.getStorage().tryLoadLogState(name)) {
+      responder.accept(AdminResult.ofRetry(ClientSession.describeUnreadableState(name)));
     } else {
       services.inspectionCount++;
       services.loop.schedule(
@@ -88,6 +90,8 @@ final class LogInspector {
     addCause(findSlowCommit(nowNanos), "a slow commit waited for ", elapsedNanos);
     if (nowNanos - startNanos < DURATION_NANOS) {
       services.loop.schedule(INTERVAL_NANOS, this::takeSample);
+    } else if (!shard.getStorage().tryLoadLogState(name)) {
+      finish(AdminResult.ofRetry(ClientSession.describeUnreadableState(name)));
     } else {
       finish(new InspectionResult(createInspection()));
     }

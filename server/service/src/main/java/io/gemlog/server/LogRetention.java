@@ -109,11 +109,11 @@ final class LogRetention {
 
     Check(LogName name) {
       this.name = name;
-      this.seconds = getNumber(tail.getPendingState(name), RETAIN_SECONDS);
+      this.seconds = getNumber(tail.getLivePendingState(name), RETAIN_SECONDS);
     }
 
     void searchByTime() {
-      LogState committed = storage.getLogState(name);
+      LogState committed = storage.getLiveLogState(name);
       if (seconds < 0 || committed.firstEntryNumber() > committed.lastEntryNumber()) {
         onResult(name);
         return;
@@ -135,7 +135,7 @@ final class LogRetention {
         onUnavailable("the shard cannot write");
         return;
       }
-      LogState summary = tail.getPendingState(name);
+      LogState summary = tail.getLivePendingState(name);
       long first =
           Math.max(
               getFirstByCount(summary),
@@ -155,7 +155,7 @@ final class LogRetention {
     @Override
     public void onUnavailable(String reason) {
       checkedLogs.remove(name);
-      if (primary.getState() == Primary.State.SERVING) {
+      if (primary.getState() == Primary.State.SERVING && tail.getLivePendingState(name).exists()) {
         onPostponed.accept(name);
       }
       startChecks();

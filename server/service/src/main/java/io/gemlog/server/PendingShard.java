@@ -32,12 +32,17 @@ final class PendingShard implements TenantShard {
 
   @Override
   public LogState getPendingState(LogName name) {
-    return name.isSlot() ? tail.getSlots().getState(name) : tail.getPendingState(name);
+    if (name.isSlot()) {
+      return tail.getSlots().hasSlot(name)
+          ? tail.getSlots().getState(name)
+          : LogState.NEVER_WRITTEN;
+    }
+    return tail.getLivePendingState(name);
   }
 
   @Override
   public List<LogName> listSlots(LogName log) {
-    return tail.createSlotDeletes(log, tail.getPendingState(log)).stream()
+    return tail.createSlotDeletes(log, tail.getLivePendingState(log)).stream()
         .map(LogChange::name)
         .toList();
   }

@@ -134,6 +134,13 @@ final class PendingTail {
     return pendingState == null ? sealedLogs.getStateWithStaging(name) : pendingState;
   }
 
+  /** Like {@link #getPendingState}, but reads no file, so a deleted log may count as unwritten. */
+  LogState getLivePendingState(LogName name) {
+    return pendingLogs.findState(name) == null && !storage.hasLog(name)
+        ? LogState.NEVER_WRITTEN
+        : getPendingState(name);
+  }
+
   boolean isSealed(LogName name) {
     return sealedLogs.isSealed(name) && pendingLogs.findState(name) == null;
   }

@@ -1,5 +1,6 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.message.ClientMessage;
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.replication.ReadCallback;
@@ -21,6 +22,13 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
     this.session = session;
     this.shard = shard;
     this.requestId = requestId;
+  }
+
+  abstract LogName getLogName();
+
+  /** Returns whether the log's state is current and in memory, until the end of the loop's task. */
+  final boolean tryLoadState() {
+    return shard.isReadable() && shard.getStorage().tryLoadLogState(getLogName());
   }
 
   /** Reads {@code storage}, with this query as the callback. */
@@ -79,7 +87,7 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
   /** Passes the connection's queries that wait for the disk. */
   private boolean tryAnswerFromMemory() {
     T result =
-        shard.isReadable() && session.getQueries().admitsBypass()
+        session.getQueries().admitsBypass() && tryLoadState()
             ? findInMemory(shard.getStorage())
             : null;
     long resultBytes = result == null ? 0 : measureResult(result);
@@ -99,8 +107,10 @@ abstract class Query<T> implements ReadCallback, ShardStorage.Callback<T> {
   }
 
   final void executeQuery() {
-    if (shard.isReadable()) {
+    if (tryLoadState()) {
       readStorage(shard.getStorage());
+    } else if (shard.isReadable()) {
+      onUnavailable(ClientSession.describeUnreadableState(getLogName()));
     } else {
       session.redirectRequest(requestId);
       finishQuery(0);

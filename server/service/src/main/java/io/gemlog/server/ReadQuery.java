@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.gemlog.protocol.Entry;
 import io.gemlog.protocol.EntryRange;
 import io.gemlog.protocol.ForkProperties;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
@@ -67,6 +68,11 @@ final class ReadQuery extends Query<List<Entry>> {
   }
 
   @Override
+  LogName getLogName() {
+    return request.name();
+  }
+
+  @Override
   void readStorage(ShardStorage storage) {
     if (findProperties() == null) {
       storage.loadProperties(request.name(), withResultHandler(_ -> executeQuery()));
@@ -90,7 +96,7 @@ final class ReadQuery extends Query<List<Entry>> {
   /** Entries never change, so the captured state still applies unless the range has lost some. */
   private void handleTimeRange(EntryRange withinTimes) {
     selectEntries(withinTimes);
-    if (shard.isReadable()
+    if (tryLoadState()
         && shard.getStorage().getLogState(request.name()).firstEntryNumber()
             <= range.firstEntryNumber()) {
       readEntries(shard.getStorage());

@@ -214,6 +214,10 @@ final class ShardService implements PrimaryListener {
       subscription.endWithRedirect();
       return;
     }
+    if (!getStorage().tryLoadLogState(name)) {
+      subscription.endAsUnreadable();
+      return;
+    }
     LogState state = sealedLogs.getLogState(name);
     String delay = findReadDelay(name, state, /* resetTtl= */ false);
     List<Member> members = primary.getConfiguration().members();

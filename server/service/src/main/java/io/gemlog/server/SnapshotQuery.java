@@ -30,6 +30,11 @@ final class SnapshotQuery extends Query<List<Entry>> {
   }
 
   @Override
+  LogName getLogName() {
+    return request.name();
+  }
+
+  @Override
   void readStorage(ShardStorage storage) {
     LogName log = request.name();
     LogProperties properties = storage.findProperties(log);
@@ -54,7 +59,7 @@ final class SnapshotQuery extends Query<List<Entry>> {
   /** After a salvage, a row may have survived without its bytes. */
   private void readSlot(ShardStorage storage, SnapshotCatalog.Row row) {
     LogName slot = request.name().getSlotName(row.slotIndex());
-    LogState slotState = storage.getLogState(slot);
+    LogState slotState = storage.getLiveLogState(slot);
     long number = row.slotEntryNumber();
     if (number < slotState.firstEntryNumber() || number > slotState.lastEntryNumber()) {
       onResult(List.of());

@@ -55,14 +55,15 @@ final class SnapshotSlots {
   }
 
   /** Unlike {@link #getState}, this reads no file. */
-  private boolean hasSlot(LogName slot) {
+  boolean hasSlot(LogName slot) {
     LogState pending = pendingLogs.findState(slot);
     return pending == null ? storage.hasLog(slot) : pending.exists();
   }
 
   /** A salvage, or a delete of release 0.3.0 that only trimmed, can leave a row without bytes. */
   boolean hasBytes(LogName log, Row row) {
-    return hasBytes(getState(log.getSlotName(row.slotIndex())), row);
+    LogName slot = log.getSlotName(row.slotIndex());
+    return hasSlot(slot) && hasBytes(getState(slot), row);
   }
 
   private static boolean hasBytes(LogState slot, Row row) {
@@ -74,7 +75,7 @@ final class SnapshotSlots {
     LogProperties properties = state.properties();
     if (state.firstEntryNumber() > 1 && ForkProperties.isLinked(state)) {
       for (Row row : new SnapshotCatalog(properties).listRows()) {
-        if (!hasBytes(storage.getLogState(log.getSlotName(row.slotIndex())), row)) {
+        if (!hasBytes(storage.getLiveLogState(log.getSlotName(row.slotIndex())), row)) {
           properties = properties.merge(row.toRemoval());
         }
       }
@@ -92,7 +93,7 @@ final class SnapshotSlots {
       return null;
     }
     LogName slot = log.getSlotName(row.slotIndex());
-    if (hasBytes(storage.getLogState(slot), row)) {
+    if (hasBytes(storage.getLiveLogState(slot), row)) {
       return row;
     }
     for (long sequence = storage.getLastSequence(); ; sequence--) {
@@ -154,6 +155,13 @@ final class SnapshotSlots {
       }
     }
     return index;
+  }
+
+  /** Returns false if the state of the slot at {@link #findFreeIndex} is unreadable. */
+  boolean tryLoadFreeSlot(LogName log) {
+    int index = findFreeIndex(log);
+    return index == SnapshotCatalog.MAX_SLOT_COUNT
+        || storage.tryLoadLogState(log.getSlotName(index));
   }
 
   LogChange createDelete(LogName log, int index) {

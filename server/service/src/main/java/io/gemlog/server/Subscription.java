@@ -159,7 +159,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
 
   /** Starts to deliver if the condition holds, after reading any properties that it needs. */
   private void testCondition() {
-    if (isStopped()) {
+    if (!tryLoadState()) {
       return;
     }
     LogState state = logs.getLogState(name);
@@ -188,6 +188,18 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
     }
   }
 
+  /** Returns false if this is stopped, or has now ended because its log's state is unreadable. */
+  private boolean tryLoadState() {
+    if (!isStopped() && !storage.tryLoadLogState(name)) {
+      endAsUnreadable();
+    }
+    return !isStopped();
+  }
+
+  void endAsUnreadable() {
+    endWithRefusal(RefusalCode.UNAVAILABLE, 0, ClientSession.describeUnreadableState(name));
+  }
+
   private void endAsUnverifiable(LogState state) {
     if (isTrimmedIn(state)) {
       endAsTrimmed(state);
@@ -211,7 +223,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   /** Tells the client that the condition has held so far. */
   private void sendObservation() {
     observationDue = false;
-    if (!isStopped()) {
+    if (tryLoadState()) {
       sendDelivery(List.of(), logs.getLogState(name).lastEntryNumber(), feeds.historyMark.get());
     }
   }
@@ -239,7 +251,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
    */
   private void deliverFromMemory() {
     QueryScheduler queries = session.getQueries();
-    if (!isDelivering() || creditBytes <= 0 || !queries.admitsBypass()) {
+    if (!isDelivering()
+        || creditBytes <= 0
+        || !queries.admitsBypass()
+        || !storage.tryLoadLogState(name)) {
       return;
     }
     LogState state = logs.getLogState(name);
@@ -261,7 +276,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   private void searchForViolation() {
-    if (isStopped()) {
+    if (!tryLoadState()) {
       finishRead(0);
       return;
     }
@@ -270,7 +285,9 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
             this::isConditionViolatedBy,
             withResultHandler(
                 violation -> {
-                  violation.ifPresent(state -> endWithConflict(state.lastEntryNumber()));
+                  if (violation.isPresent() && tryLoadState()) {
+                    endWithConflict(violation.get().lastEntryNumber());
+                  }
                   finishRead(0);
                   testCondition();
                 }));
@@ -429,7 +446,9 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
       return;
     }
     if (!waitingForCredit
-        && (nextEntryNumber <= logs.getLogState(name).lastEntryNumber() || logs.isSealed(name))) {
+        && (!storage.tryLoadLogState(name)
+            || nextEntryNumber <= logs.getLogState(name).lastEntryNumber()
+            || logs.isSealed(name))) {
       startRead(this::readStorage);
     } else if (observationDue) {
       startRead(
@@ -447,7 +466,7 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   private void readStorage() {
-    if (isStopped()) {
+    if (!tryLoadState()) {
       finishRead(0);
       return;
     }
@@ -479,6 +498,10 @@ final class Subscription implements ShardStorage.Callback<List<Entry>> {
   }
 
   private void deliverPage(List<Entry> entries) {
+    if (!storage.tryLoadLogState(name)) {
+      onUnavailable(ClientSession.describeUnreadableState(name));
+      return;
+    }
     if (entries.isEmpty() && logs.isSealed(name)) {
       endWithRefusal(logs.createRefusal(requestId, name));
       finishRead(0);

@@ -31,7 +31,7 @@ final class UnconfirmedLogs {
 
   /** Returns the end of the error message of the sealed {@code log}, which may be empty. */
   String describeUnconfirmedLogs(LogName log) {
-    if (!storage.getLogState(log).exists()) {
+    if (!storage.hasLog(log)) {
       return "";
     }
     List<LogName> stored = namesByLog.computeIfAbsent(log, this::findStoredNames);
@@ -40,7 +40,7 @@ final class UnconfirmedLogs {
     }
     String names =
         stored.stream()
-            .filter(name -> storage.getLogState(name).exists())
+            .filter(storage::hasLog)
             .map(name -> "log=" + name)
             .collect(Collectors.joining(" and "));
     String description =
@@ -55,7 +55,7 @@ final class UnconfirmedLogs {
     for (int salvageIndex = 0; salvageIndex < salvageCount; salvageIndex++) {
       for (int partIndex = 0; names.size() < MAX_LISTED_NAMES; partIndex++) {
         LogName name = UnconfirmedLogNames.createName(log, salvageIndex, partIndex, maxShardCount);
-        if (storage.getLogSequence(name) == 0) {
+        if (!storage.tryLoadLogState(name) || storage.getLogSequence(name) == 0) {
           break;
         }
         names.add(name);

@@ -108,6 +108,11 @@ final class WriteApplier {
         operation = verdict == null ? rules.addUpdates(append) : rules.findSideEffect(verdict);
       }
     }
+    if (operation instanceof WriteOperation.PutSnapshot && !tail.getSlots().tryLoadFreeSlot(name)) {
+      session.refuseWrite(
+          write, RefusalCode.UNAVAILABLE, ClientSession.describeUnreadableState(name));
+      return false;
+    }
     List<LogChange> slotChanges = List.of();
     SnapshotRules.Decision decision = applied ? decideSnapshot(write, state) : null;
     String violation = decision != null ? decision.excess() : findForbiddenUpdate(write, state);

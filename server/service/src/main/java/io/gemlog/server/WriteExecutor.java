@@ -112,7 +112,7 @@ final class WriteExecutor {
 
   private boolean decideHeldWrite(HeldWrite held) {
     String delay =
-        tail.isReady(held.write())
+        primary.getStorage().tryLoadLogState(held.write().name()) && tail.isReady(held.write())
             ? primary.findAppendDelay()
             : "the state of the log has left the cache";
     if (delay != null) {

@@ -198,6 +198,11 @@ final class WriteQueues extends FairTask {
     /** Processes the first write or loads what it needs, or returns false if it must wait. */
     boolean tryAdvance() {
       WaitingWrite first = writes.getFirst();
+      LogName name = first.write().name();
+      if (executor.get() != null && !primary.getStorage().tryLoadLogState(name)) {
+        onUnavailable(ClientSession.describeUnreadableState(name));
+        return true;
+      }
       if (needsLoad(first.write())) {
         startLoad(first.write());
         return true;

@@ -89,9 +89,15 @@ public interface ShardStorage extends RecordLog {
   /** Returns whether a log exists. Unlike its state, that takes no file read for a deleted name. */
   boolean hasLog(LogName name);
 
+  /** Like {@link #getLogState}, but every absent log counts as unwritten, which takes no read. */
+  default LogState getLiveLogState(LogName name) {
+    return hasLog(name) ? getLogState(name) : LogState.NEVER_WRITTEN;
+  }
+
   /**
    * Reads the state of a deleted name that has left the memory, and returns false if the disk
-   * fails. Any other use of that state would then stop the server.
+   * fails. Any other use of that state would then stop the server. The state stays in memory while
+   * the name has an uncommitted record. Otherwise each task of the loop must load it again.
    */
   boolean tryLoadLogState(LogName name);
 

@@ -70,6 +70,7 @@ public final class NameEvictor {
    * @param wasDue the result of {@link #isEvictionDue} when the merge began
    */
   void installPages(IndexFile output, Map<Long, ByteWriter> evictedRows, boolean wasDue) {
+    state.pinUncommittedStates(output.deletedNames().keySet());
     for (ShardLogs logs : state.listLogsOfEachReplicaId()) {
       logs.setDeletedNames(output.deletedNames().get(logs.replicaId));
       ByteWriter rows = evictedRows.get(logs.replicaId);

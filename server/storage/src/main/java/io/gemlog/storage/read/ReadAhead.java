@@ -78,6 +78,7 @@ final class ReadAhead {
     if (Entry.getCostBytes(page) >= maxSegmentBytes / MAX_PAGES_PER_SEGMENT
         && Entry.getCostBytes(page) <= MAX_OVERSIZE_FACTOR * maxSegmentBytes * segmentCount
         && streams.size() < MAX_STREAMS
+        && logs.hasLog(request.name())
         && nextEntryNumber <= logs.getState(request.name()).lastEntryNumber()) {
       Stream stream = new Stream(logs, request);
       stream.advancePast(request, page);
@@ -134,7 +135,8 @@ final class ReadAhead {
       if (request.throughEntryNumber() - nextEntryNumber > SEGMENTS_PER_WINDOW * entryCount) {
         limitEntryNumber = request.throughEntryNumber();
       }
-      long lastEntryNumber = Math.min(limitEntryNumber, logs.getState(name).lastEntryNumber());
+      long lastEntryNumber =
+          logs.hasLog(name) ? Math.min(limitEntryNumber, logs.getState(name).lastEntryNumber()) : 0;
       long from = segments.isEmpty() ? nextEntryNumber : segments.getLast().throughEntryNumber + 1;
       for (; from <= lastEntryNumber && segments.size() < segmentCount; from += entryCount) {
         long through = Math.min(from + entryCount - 1, lastEntryNumber);

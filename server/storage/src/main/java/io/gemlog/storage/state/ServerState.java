@@ -85,6 +85,15 @@ public final class ServerState {
         .toList();
   }
 
+  /** Must precede the replacement of the {@link DeletedNames} of {@code replicaIds}. */
+  public void pinUncommittedStates(Set<Long> replicaIds) {
+    for (ShardState shard : shards.values()) {
+      if (replicaIds.contains(shard.logs.replicaId)) {
+        shard.pinUncommittedStates();
+      }
+    }
+  }
+
   public ShardMap getShardMap() {
     return shardMap;
   }

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -148,10 +149,57 @@ public final class ShardLogs {
       return null;
     }
     try {
-      return memory.evictedRows.findRow(replicaId, deletedNames, fingerprint);
+      return readEvictedRow(deletedNames, fingerprint);
     } catch (IOException e) {
       throw new NodeFailureException(
           "can read neither copy of a page of file=" + deletedNames.fileName(), e);
+    }
+  }
+
+  private @Nullable IndexUpdate readEvictedRow(
+      DeletedNames deletedNames, NameHasher.Fingerprint fingerprint) throws IOException {
+    Optional<IndexUpdate> pinned = shared.pinnedRows.get(fingerprint);
+    return pinned == null
+        ? memory.evictedRows.findRow(replicaId, deletedNames, fingerprint)
+        : pinned.orElse(null);
+  }
+
+  boolean hasEvictedNames() {
+    return shared.deletedNames != null;
+  }
+
+  /** Keeps the state of {@code name} in memory until its next change, or {@link #unpinState}. */
+  void pinState(LogName name) {
+    NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(name);
+    int slot = index.findSlot(fingerprint);
+    LogState state = index.getState(slot);
+    if (state.exists() || !range.containsName(name)) {
+      return;
+    }
+    long sequence = index.getSequence(slot);
+    DeletedNames deletedNames = shared.deletedNames;
+    IndexUpdate row = null;
+    if (sequence != 0) {
+      row =
+          IndexUpdate.of(
+              fingerprint,
+              sequence,
+              state,
+              /* withSummary= */ true,
+              /* changesProperties= */ false);
+    } else if (deletedNames != null) {
+      try {
+        row = readEvictedRow(deletedNames, fingerprint);
+      } catch (IOException _) {
+        return; // Only a replay or a recovery has not loaded the row. Its commit reads again.
+      }
+    }
+    shared.pinnedRows.put(fingerprint, Optional.ofNullable(row));
+  }
+
+  void unpinState(LogName name) {
+    if (!shared.pinnedRows.isEmpty() && range.containsName(name)) {
+      shared.pinnedRows.remove(hasher.computeFingerprint(name));
     }
   }
 
@@ -256,6 +304,9 @@ public final class ShardLogs {
     NameHasher.Fingerprint fingerprint = hasher.computeFingerprint(change.name());
     int slot = index.prepareSlot(fingerprint);
     IndexUpdate evicted = findEvictedRow(fingerprint, slot);
+    if (!shared.pinnedRows.isEmpty()) {
+      shared.pinnedRows.remove(fingerprint);
+    }
     long previousSequence = evicted == null ? index.getSequence(slot) : evicted.sequence();
     if (sequence <= previousSequence) {
       return;

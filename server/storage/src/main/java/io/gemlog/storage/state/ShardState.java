@@ -3,6 +3,7 @@ package io.gemlog.storage.state;
 import static io.gemlog.protocol.Checks.checkState;
 
 import io.gemlog.protocol.HashRange;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
@@ -17,6 +18,7 @@ import io.gemlog.storage.StorageMemory;
 import io.gemlog.storage.checkpoint.ShardImage;
 import io.gemlog.storage.memtable.Memtables;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,7 @@ public final class ShardState {
 
   /** Ends the replica, and releases its memory. */
   void markDropped() {
+    visitNamesAfter(commitSequence, logs::unpinState);
     logs.markDropped();
     suffix.truncate(0);
     chargeSessions();
@@ -142,6 +145,27 @@ public final class ShardState {
               .formatted(record.sequence(), getLastSequence(), shard));
     }
     suffix.addLast(record);
+    if (logs.hasEvictedNames()) {
+      visitNames(record, logs::pinState);
+    }
+  }
+
+  /** Lets the uncommitted records commit without a read, whatever leaves the memory from now on. */
+  void pinUncommittedStates() {
+    visitNamesAfter(commitSequence, logs::pinState);
+  }
+
+  private void visitNamesAfter(long afterSequence, Consumer<LogName> visitor) {
+    for (long sequence = afterSequence + 1; sequence <= getLastSequence(); sequence++) {
+      visitNames(getRecord(sequence), visitor);
+    }
+  }
+
+  private static void visitNames(ShardRecord record, Consumer<LogName> visitor) {
+    if (record.change() instanceof LogChange change) {
+      visitor.accept(change.name());
+      record.slotChanges().forEach(slotChange -> visitor.accept(slotChange.name()));
+    }
   }
 
   public void truncateAfter(long sequence) {
@@ -151,7 +175,13 @@ public final class ShardState {
         sequence,
         commitSequence,
         shard);
+    if (logs.hasEvictedNames()) {
+      visitNamesAfter(sequence, logs::unpinState);
+    }
     suffix.truncate(sequence - commitSequence);
+    if (logs.hasEvictedNames()) {
+      pinUncommittedStates();
+    }
   }
 
   /** Advances the commit position. The caller must pass the result to {@link #applyRecord}. */
@@ -230,7 +260,7 @@ public final class ShardState {
     Position position = snapshot.position();
     if (position.sequence() > getLastSequence()
         || !getPosition(position.sequence()).equals(position)) {
-      suffix.truncate(0);
+      truncateAfter(commitSequence);
     }
     long unchangedSequence = getLastSequence();
     while (suffix.getSize() > 0 && suffix.getRecord(0).sequence() <= position.sequence()) {

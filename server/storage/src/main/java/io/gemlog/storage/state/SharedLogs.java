@@ -1,9 +1,14 @@
 package io.gemlog.storage.state;
 
 import io.gemlog.storage.index.DeletedNames;
+import io.gemlog.storage.index.IndexUpdate;
+import io.gemlog.storage.index.NameHasher;
 import io.gemlog.storage.memtable.ChangeBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +28,9 @@ final class SharedLogs {
   long maxEvictedSequence;
 
   @Nullable DeletedNames deletedNames;
+
+  /** The rows of the absent names that uncommitted records change. A commit cannot wait. */
+  final Map<NameHasher.Fingerprint, Optional<IndexUpdate>> pinnedRows = new HashMap<>();
 
   long chargedIndexBytes;
   int chargedDeletedLogCount;

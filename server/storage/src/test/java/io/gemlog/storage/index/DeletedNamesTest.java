@@ -2,14 +2,16 @@ package io.gemlog.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gemlog.protocol.EntryBatch;
 import io.gemlog.protocol.LogName;
+import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.WriterFence;
 import io.gemlog.protocol.shard.ChangePage;
 import io.gemlog.protocol.shard.ChangeRange;
 import io.gemlog.protocol.shard.LogChange;
+import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.StoredChange;
-import io.gemlog.runtime.NodeFailureException;
 import io.gemlog.storage.NameRange;
 import io.gemlog.storage.ReadCounter;
 import io.gemlog.storage.ShardStorage;
@@ -181,30 +183,81 @@ final class DeletedNamesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the state of a name that has left the cache since its admission cannot be refused",
-      withExceptions = NodeFailureException.class)
-  void admittedNameStaysReadableAfterManyOthers() {
+  void recordCommitsWithoutAReadAfterManyOtherNames() {
     deleteLogs(0, 3 * NAME_COUNT);
     ShardStorage shard = fixture.storage.openShard(0);
+    appendUncommitted(shard, 0, 1);
     IntStream.range(0, 3 * NAME_COUNT).forEach(index -> shard.tryLoadLogState(getName(index)));
 
     fixture.disk.setAllReadsFailing(true);
 
     assertDeleted(0, 1);
+    assertCommitRecreates(shard, 0, 1);
+  }
+
+  /** The merge replaces the page of the evicted names, and evicts the others. */
+  @Test
+  void recordsCommitWithoutAReadAfterAMerge() {
+    deleteLogs(0, NAME_COUNT);
+    fixture.commitReset(getName(NAME_COUNT), LogState.ofDeleted(NAME_COUNT));
+    ShardStorage shard = fixture.storage.openShard(0);
+    appendUncommitted(shard, NAME_COUNT - 1, NAME_COUNT + 1);
+    fixture.runBackgroundWork();
+    assertThat(getIndexBytes()).isZero();
+
+    fixture.disk.setAllReadsFailing(true);
+
+    assertCommitRecreates(shard, NAME_COUNT - 1, NAME_COUNT + 1);
+  }
+
+  @Test
+  void recordCommitsWithoutAReadAfterTheFirstEviction() {
+    fixture.commitReset(getName(1), LogState.ofDeleted(1));
+    ShardStorage shard = fixture.storage.openShard(0);
+    appendUncommitted(shard, 1, 2);
+    fixture.runBackgroundWork();
+    assertThat(getIndexBytes()).isZero();
+
+    fixture.disk.setAllReadsFailing(true);
+
+    assertCommitRecreates(shard, 1, 2);
+  }
+
+  private static void appendUncommitted(ShardStorage shard, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      var change =
+          new LogChange.Append(getName(index), index + 1, 0, EntryBatch.EMPTY, LogProperties.EMPTY);
+      shard.appendRecord(
+          new ShardRecord(
+              shard.getLastPosition().epoch(), shard.getLastSequence() + 1, null, change));
+    }
+  }
+
+  private void assertCommitRecreates(ShardStorage shard, int startIndex, int endIndex) {
+    shard.commitThrough(shard.getLastSequence());
+    for (int index = startIndex; index < endIndex; index++) {
+      assertThat(getState(index))
+          .isEqualTo(LogState.ofDeleted(index).withEntryRange(index + 1, index));
+    }
   }
 
   @Test
   @ExpectedToFail(
       value = "each eviction merges all index files into a new one",
-      withExceptions = AssertionError.class)
+      withExceptions = RewrittenFileError.class)
   void evictionOfOneNameRewritesNoOtherPages() {
     deleteLogs(0, NAME_COUNT);
     String file = getIndexFile();
 
     deleteLogs(NAME_COUNT, NAME_COUNT + 1);
 
-    assertThat(fixture.listFiles(DataDirectory.INDEX_PREFIX)).contains(file);
+    if (!fixture.listFiles(DataDirectory.INDEX_PREFIX).contains(file)) {
+      throw new RewrittenFileError();
+    }
+  }
+
+  private static final class RewrittenFileError extends AssertionError {
+    private static final long serialVersionUID = 1;
   }
 
   /** Deletes each log at the entry number of its index, and waits for the eviction. */

@@ -1,25 +1,36 @@
 package io.gemlog.verification.scenario.disk;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.LogCursor;
+import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.protocol.feed.FeedRequest;
+import io.gemlog.protocol.snapshot.SnapshotId;
 import io.gemlog.simulation.SimulatedProcess;
 import io.gemlog.storage.StorageSettings;
 import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.scenario.RecordingSubscriber;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A server's reads fail for a few seconds, after a deleted name has left its memory. */
 final class UnreadableDeletedNamesScenarioTest extends ShardScenario {
   private static final String DELETED_LOG = "deleted";
+
+  /** More names than a server caches states of. */
+  private static final List<String> MANY_LOGS =
+      IntStream.range(0, 3_000).mapToObj(index -> "many/" + index).toList();
 
   private final String feedCursor;
 
@@ -88,6 +99,73 @@ final class UnreadableDeletedNamesScenarioTest extends ShardScenario {
     runFor(ofSeconds(28));
 
     runDuringReadErrors(primary, () -> CompletableFuture.completedFuture(true));
+  }
+
+  @Test
+  void anotherServerStoresAVersionInADeletedSlot() {
+    LogCursor at = LogCursor.ofEntryNumber(1);
+    awaitResult(client.putNamedSnapshot(LOG, "old", at, encode("a")));
+    awaitResult(client.discardSnapshotIf(LOG, WriteCondition.NONE, SnapshotId.ofName("old")));
+    runFor(ofSeconds(30));
+
+    runDuringReadErrors(primary, () -> client.putNamedSnapshot(LOG, "new", at, encode("b")));
+
+    assertThat(awaitResult(client.listSnapshots(LOG))).hasSize(1);
+  }
+
+  @Test
+  void diagnosisOfADeletedLogStopsNoServer() {
+    SimulatedProcess process = primary.getMachine().getProcess();
+    primary.getDisk().setAllReadsFailing(true);
+
+    awaitResult(cluster.getAdmin().diagnoseLog(LogName.of(DELETED_LOG)).handle((_, _) -> true));
+
+    assertThat(process.getFailure()).isNull();
+  }
+
+  @Test
+  void admittedReadsOutlastTheCache() {
+    assertThat(runAfterAdmission(client::getLastEntryNumber)).containsOnly(1L);
+  }
+
+  @Test
+  void admittedWritesOutlastTheCache() {
+    assertThat(runAfterAdmission(log -> client.append(log, encode("b"))))
+        .allMatch(result -> result.lastEntryNumber() == 2);
+  }
+
+  @Test
+  void admittedSubscriptionsOutlastTheCache() {
+    List<RecordingSubscriber> subscribers =
+        runAfterAdmission(
+            log ->
+                CompletableFuture.completedFuture(RecordingSubscriber.subscribe(client, log, 2)));
+
+    runForManyLogs(log -> client.append(log, encode("b")));
+
+    waitUntil(() -> subscribers.stream().allMatch(subscriber -> subscriber.entries.size() == 1));
+  }
+
+  /** The primary admits all requests while it waits for a paused backup. Then its reads fail. */
+  private <T> List<T> runAfterAdmission(Function<String, CompletableFuture<T>> request) {
+    runForManyLogs(log -> client.append(log, encode("a")));
+    runForManyLogs(client::delete);
+    runFor(ofSeconds(30));
+    backup1.getMachine().getProcess().pause();
+    List<CompletableFuture<T>> results = MANY_LOGS.stream().map(request).toList();
+    runFor(ofMillis(80));
+
+    runDuringReadErrors(
+        primary,
+        () -> {
+          backup1.getMachine().getProcess().resume();
+          return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+        });
+    return results.stream().map(CompletableFuture::join).toList();
+  }
+
+  private void runForManyLogs(Function<String, CompletableFuture<?>> request) {
+    MANY_LOGS.stream().map(request).toList().forEach(this::awaitResult);
   }
 
   private CompletableFuture<Long> recreateLog() {
