@@ -69,7 +69,7 @@ Fifteen more probes take snapshots, versions, forks, fences, retentions, quotas,
 | Probe | Result |
 |---|---|
 | 10,000 versions of one log | [A quadratic search](search-for-a-free-slot.md), now fixed |
-| 256 prefix deletions at once, of 60,000 logs in all | None had ended after 2 minutes, the probe's first limit. With 8 minutes, the whole probe took 289 s. Each deletion takes at least three paced steps in each shard, and they share the steps evenly, so all end together. One pass for all of them was not built. |
+| 256 prefix deletions at once, of 60,000 logs in all | None had ended after 2 minutes, the probe's first limit. With 8 minutes, the whole probe took 289 s. Each deletion takes at least three paced steps in each shard, and they share the steps evenly, so all end together. They [now share a pass](many-prefix-deletions.md). |
 | 12,000 quotas with the longest prefixes, and a log for each | 301 s, in which a profile showed every process mostly idle |
 | 200 forks of 4 MB at once over HTTP | 138 got 503, which named the limit |
 | 20,000 presence values of 4 KiB | Refused at the share of subscriptions, so a server of 512 MiB is far from the 16 MiB that a room may hold |

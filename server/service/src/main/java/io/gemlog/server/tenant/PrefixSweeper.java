@@ -26,21 +26,39 @@ final class PrefixSweeper implements StepQueue.Task {
   private static final int PAGE_NAMES = 128;
   private static final int ABSENT_PAGE_NAMES = 1024;
 
+  /** More deletions than this share a sweep, which may have to pass all names of the shard. */
+  private static final int MAX_SEPARATE_SWEEPS = 8;
+
   private static final class Sweep {
-    final PrefixDeletion deletion;
+    final Set<PrefixDeletion> deletions;
+
+    /** The prefix of every one of the {@link #deletions}. */
+    final String prefix;
+
     String afterName = "";
     boolean listed;
 
-    // A second pass releases the absent names that are reserved for forks.
+    // A second pass releases the absent names that are reserved for forks. It lists the existing
+    // logs too, so a shared sweep needs no other.
     boolean listsAbsentNames;
     @Nullable LogName afterAbsentName;
 
     /** The next step follows the commit of this sequence. */
     long awaitedSequence;
 
-    Sweep(PrefixDeletion deletion, long awaitedSequence) {
-      this.deletion = deletion;
+    Sweep(List<PrefixDeletion> deletions, long awaitedSequence) {
+      this.deletions = new LinkedHashSet<>(deletions);
+      this.prefix =
+          deletions.stream()
+              .map(PrefixDeletion::prefix)
+              .reduce(PrefixSweeper::findCommonPrefix)
+              .orElseThrow();
+      this.listsAbsentNames = deletions.size() > 1;
       this.awaitedSequence = awaitedSequence;
+    }
+
+    boolean isSeparate() {
+      return deletions.size() == 1 && !listed;
     }
   }
 
@@ -68,7 +86,7 @@ final class PrefixSweeper implements StepQueue.Task {
     finishedDeletions.retainAll(deletions);
     for (PrefixDeletion deletion : deletions) {
       if (knownDeletions.add(deletion)) {
-        sweeps.add(new Sweep(deletion, primary.getStorage().getLastSequence()));
+        sweeps.add(new Sweep(List.of(deletion), primary.getStorage().getLastSequence()));
       }
     }
     return !sweeps.isEmpty();
@@ -80,11 +98,13 @@ final class PrefixSweeper implements StepQueue.Task {
 
   @Override
   public void runStep(Completion completion) {
-    sweeps.removeIf(sweep -> !knownDeletions.contains(sweep.deletion));
+    sweeps.forEach(sweep -> sweep.deletions.retainAll(knownDeletions));
+    sweeps.removeIf(sweep -> sweep.deletions.isEmpty());
     if (sweeps.isEmpty() || primary.getState() != Primary.State.SERVING) {
       completion.finishStep(Outcome.IDLE);
       return;
     }
+    combineSweeps();
     Sweep sweep = sweeps.removeFirst();
     sweeps.addLast(sweep);
     if (primary.getConfiguration().isSealed()) {
@@ -94,12 +114,33 @@ final class PrefixSweeper implements StepQueue.Task {
       completion.finishStep(Outcome.RETRY_SOON);
     } else if (sweep.listed) {
       sweeps.removeLast();
-      finishedDeletions.add(sweep.deletion);
+      finishedDeletions.addAll(sweep.deletions);
       finishListener.run();
       completion.finishStep(sweeps.isEmpty() ? Outcome.IDLE : Outcome.CONTINUE);
     } else {
       listPage(sweep, completion);
     }
+  }
+
+  private void combineSweeps() {
+    List<PrefixDeletion> deletions =
+        sweeps.stream()
+            .filter(Sweep::isSeparate)
+            .flatMap(sweep -> sweep.deletions.stream())
+            .toList();
+    if (deletions.size() > MAX_SEPARATE_SWEEPS) {
+      sweeps.removeIf(Sweep::isSeparate);
+      sweeps.add(new Sweep(deletions, primary.getStorage().getLastSequence()));
+    }
+  }
+
+  private static String findCommonPrefix(String left, String right) {
+    int length = 0;
+    while (length < Math.min(left.length(), right.length())
+        && left.codePointAt(length) == right.codePointAt(length)) {
+      length += Character.charCount(left.codePointAt(length));
+    }
+    return left.substring(0, length);
   }
 
   private void listPage(Sweep sweep, Completion completion) {
@@ -115,11 +156,10 @@ final class PrefixSweeper implements StepQueue.Task {
             completion.finishStep(Outcome.RETRY_LATER);
           }
         };
-    String prefix = sweep.deletion.prefix();
     if (sweep.listsAbsentNames) {
-      shard.listNames(prefix, sweep.afterAbsentName, ABSENT_PAGE_NAMES, callback);
+      shard.listNames(sweep.prefix, sweep.afterAbsentName, ABSENT_PAGE_NAMES, callback);
     } else {
-      shard.listLogs(new NameRange(prefix, sweep.afterName, PAGE_NAMES), callback);
+      shard.listLogs(new NameRange(sweep.prefix, sweep.afterName, PAGE_NAMES), callback);
     }
   }
 
@@ -127,8 +167,14 @@ final class PrefixSweeper implements StepQueue.Task {
     if (primary.findAppendDelay() != null || (shard.isBacklogged() && !page.names().isEmpty())) {
       return Outcome.RETRY_SOON;
     }
+    long startSequence = primary.getStorage().getLastSequence();
     for (LogName name : page.names()) {
-      if (view.getTenantRules().findPrefixRules(name).contains(sweep.deletion)
+      if (sweep.listsAbsentNames
+          && primary.getStorage().getLastSequence() - startSequence >= PAGE_NAMES) {
+        sweep.awaitedSequence = primary.getStorage().getLastSequence();
+        return Outcome.CONTINUE;
+      }
+      if (view.getTenantRules().findPrefixRules(name).stream().anyMatch(sweep.deletions::contains)
           && !shard.tryDeleteLog(name)) {
         sweep.awaitedSequence = primary.getStorage().getLastSequence();
         return Outcome.RETRY_SOON;
