@@ -15,10 +15,12 @@ import io.gemlog.protocol.shard.SegmentRange;
 import io.gemlog.protocol.shard.ShardRecord;
 import io.gemlog.protocol.shard.ShardSnapshot;
 import io.gemlog.protocol.shard.StoredChange;
+import io.gemlog.protocol.snapshot.SnapshotCatalog;
 import io.gemlog.replication.recovery.RecordClassifier.RecordStatus;
 import io.gemlog.storage.ClientSessions;
 import io.gemlog.storage.ShardStorage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,9 @@ public final class SalvageMerge {
   private final ShardStorage storage;
   private final Position seal;
   private final NavigableMap<Position, List<LogChange>> unconfirmed = new TreeMap<>();
+
+  /** The slots of a replica end at the first unused one, but the merged ones can follow a gap. */
+  private final Map<LogName, Integer> slotCountByLog = new HashMap<>();
 
   /** Above the creation time of every merged write, since their receipts are not kept. */
   private long horizonMillis;
@@ -131,6 +136,30 @@ public final class SalvageMerge {
     } else if (status == RecordStatus.CONFIRMED) {
       unconfirmed.remove(record.getPosition());
       changes.forEach(change -> storeConfirmedChange(record.sequence(), change));
+      for (LogChange change : record.slotChanges()) {
+        slotCountByLog.merge(change.name().getOwner(), change.name().getSlotIndex() + 1, Math::max);
+      }
+      if (changes.getFirst() instanceof LogChange.Reset reset
+          && (!reset.state().exists() || reset.state().properties().isEmpty())) {
+        deleteOrphanedSlots(record.sequence(), reset.name());
+      }
+    }
+  }
+
+  /**
+   * Deletes what a lost record should have, since {@code log} has no snapshot at {@code sequence}.
+   * No later delete would find these slots.
+   */
+  private void deleteOrphanedSlots(long sequence, LogName log) {
+    int mergedCount = slotCountByLog.getOrDefault(log, 0);
+    for (int index = 0; index < SnapshotCatalog.MAX_SLOT_COUNT; index++) {
+      LogName slot = log.getSlotName(index);
+      LogState state = storage.getLogState(slot);
+      if (state.exists()) {
+        storeConfirmedChange(sequence, LogChange.Reset.ofDelete(slot, state.lastEntryNumber()));
+      } else if (state.lastEntryNumber() == 0 && index >= mergedCount) {
+        return;
+      }
     }
   }
 
