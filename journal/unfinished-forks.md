@@ -8,7 +8,7 @@ A large fork is [staged under its own name](forks.md). Testers showed that this 
 
 | Option | Verdict |
 |---|---|
-| Let a discard lower the name's numbers | The only one without any trace. The runs, the transfers and the salvage all search a log by rising numbers. Not built. |
+| Let a discard lower the name's numbers | The only one without any trace. The runs, the transfers and the salvage all search a log by rising numbers. A prototype let the fork be repeated. But a new log of that name returned the entries of the discarded copy after a restart, and an erasure kept them. Rejected. |
 | Stage in a hidden log, and move it at the end | The move takes many records under the real name again, and writes everything twice. Not built. |
 | Keep the staging, hide it everywhere, and refuse before the first page | Chosen. |
 
