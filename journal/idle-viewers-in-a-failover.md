@@ -42,3 +42,5 @@ A second series of six runs each had the low thresholds and the later move of id
 In `7307e20f`, a viewer whose last entry was over 3 s old waited 1 ms longer for its server for each further 50 ms, and at most 300 ms in all. In the first series the delay began without those 3 s. Its gain there, 35 ms, is within the noise, and it needed two fault tests loosened from 25 to 310 ms, so it was removed. **Every 0.4.0 row of the second series contains it.**
 
 It was also meant for the lost connections, which therefore remain. With about 65 suspensions a minute and 250 tabs a server, 16,000 losses mean that nearly every suspension moves all tabs of its server. A test in `client-hedging.test.ts` is expected to fail on that. It conflicts with a move within 25 ms, so the fix is probably fewer needless suspensions.
+
+No client can pass both tests. For their first 25 ms, a pause of 250 ms and one of 10 s give an idle viewer the same messages, and one test requires a move by then that the other forbids.

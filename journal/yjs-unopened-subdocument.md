@@ -11,5 +11,5 @@
   3. A log that was trimmed without a snapshot kept the root's `flush()` waiting for ever. It is now reported like a refusal.
   4. The records of a removed subdocument also went if its changes were discarded instead of saved.
   5. The successor of a deleted root saved its subdocuments. A record now names each ancestor with its `createdAfter`.
-- **Cost:** Each open and reconnect lists the keys of the database, and reads one record for each writer. Providers that open together share that scan. The hidden provider keeps deleted content, so it may read all of its log. The records of 0.3.0 name no ancestor, and wait until their document is opened.
+- **Cost:** Each open and reconnect lists the keys of the database, and reads one record for each writer. Providers that open together share that scan. The hidden provider keeps deleted content, so it may read all of its log. The records of 0.3.0 name no ancestor, so [only some are found](yjs-subdocument-records-of-0-3-0.md).
 - **Test:** `yjs-stored-changes.test.ts`.

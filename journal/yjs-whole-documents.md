@@ -26,7 +26,7 @@ Each read carries the reason why its start should be whole.
 
 Yjs cannot remove a change from a document. Loading again after a snapshot with a surplus would append that surplus, and make a faulty editor's deletion permanent. So the provider replaces the snapshot, and [stays `offline`](yjs-save-before-the-snapshot-check.md). If later entries depend on the surplus, it is appended after all.
 
-The check does not compare values under equal ids. `compact()` never uses that snapshot, so the entries decide in the end.
+The check compared values under equal ids [only later](yjs-snapshot-with-other-values.md). `compact()` never uses that snapshot, so the entries decide in the end.
 
 ## Cost
 

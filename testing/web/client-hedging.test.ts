@@ -1,4 +1,4 @@
-import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { GemlogClient } from "../../client/browser/src/client.js";
 import { FakeServer } from "./fake-server.js";
 
@@ -195,13 +195,24 @@ test("a viewer replaces a lost second socket without a further entry", async () 
 });
 
 // Among hundreds of servers, each needless suspension thus moves all tabs of its server.
-test.fails("an idle viewer stays through a short pause", async () => {
-  await vi.advanceTimersByTimeAsync(60_000);
-  own.delayMillis = 250;
-  other.reportSuspicion(own.serverId);
-  own.delayMillis = 1;
-  await vi.advanceTimersByTimeAsync(1000);
-  expect(countLiveReads(other)).toBe(0);
+describe("after a short pause of its server", () => {
+  beforeEach(async () => {
+    await vi.advanceTimersByTimeAsync(60_000);
+    own.delayMillis = 250;
+    other.reportSuspicion(own.serverId);
+    own.delayMillis = 1;
+    await vi.advanceTimersByTimeAsync(1000);
+  });
+
+  test("an idle viewer is connected, and has moved at most once", () => {
+    expect(client.getStatus().state).toBe("connected");
+    expect(countLiveReads(own)).toBe(1);
+    expect(countLiveReads(other)).toBeLessThanOrEqual(1);
+  });
+
+  test.fails("an idle viewer stays", () => {
+    expect(countLiveReads(other)).toBe(0);
+  });
 });
 
 /** Delays what the servers get in the next `millis` until the end of that time. */

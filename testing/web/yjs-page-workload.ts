@@ -204,7 +204,7 @@ export async function putLegacyRecord(
   update: Uint8Array,
 ): Promise<void> {
   const record: ChangeRecord = {
-    key: [log, subject, "legacy", 1],
+    key: [log, subject, `writer of ${log}`, 1],
     update,
     createdAfter: 0,
     storedMillis: Date.now(),

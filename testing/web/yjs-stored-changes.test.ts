@@ -1,7 +1,15 @@
 /** The changes that a page keeps in IndexedDB reach their log, and nobody else. */
 
 import type { Page } from "playwright-core";
-import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import {
+  afterAll,
+  beforeAll,
+  describe,
+  expect,
+  onTestFinished,
+  test,
+  vi,
+} from "vitest";
 import { startBrowser, type ClientBrowser } from "./browser.js";
 import { openClient, pollValue } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
@@ -204,6 +212,9 @@ test("a page whose cluster accepts an empty token shows its edits offline", asyn
   const next = await reopenWorkspace(tab, proxy, "public/", { token: "" });
 
   await next.waitForState({ texts: { root: "saved offline" } });
+  await next.appendText(" again");
+  const last = await reopenWorkspace(tab, proxy, "public/", { token: "" });
+  await last.waitForState({ texts: { root: "saved offline again" } });
 });
 
 test("a stored document of over 10 MiB is saved, and a later edit too", async () => {
@@ -749,4 +760,52 @@ test("a deleted value of 11 MiB does not block the edits of an unopened subdocum
   expect(await next.getState()).toMatchObject({ errors: [] });
   const reader = await loadEditor(openClient(url), `${prefix}page`);
   expect(reader.getText()).toBe("offline later");
+});
+
+/** Leaves a record of release 0.3.0 for the subdocument `page` in `pageLog`, and one for an unrelated document. */
+async function flushLegacySubdocument(prefix: string, pageLog: string) {
+  const { proxy, tab, page } = await saveDocument(prefix);
+  await page.handle.evaluate((page) => {
+    page.placeSubdocument("page");
+    return page.provider.flush();
+  });
+  await tab.evaluate(
+    async (logs) => {
+      const doc = new gemlog.Y.Doc();
+      doc.getText().insert(0, "legacy");
+      for (const log of logs) {
+        await gemlog.putLegacyRecord(
+          log,
+          "",
+          gemlog.Y.encodeStateAsUpdate(doc),
+        );
+      }
+    },
+    [pageLog, `${prefix}unrelated`],
+  );
+
+  const next = await flushUnopened(tab, proxy, prefix);
+
+  await next.waitForState({ saveState: "saved", errors: [] });
+  expect(await countRecords(tab, `${prefix}unrelated`)).toBe(1);
+  return (await loadEditor(openClient(url), pageLog)).getText();
+}
+
+test("the root saves what release 0.3.0 has left in the log with a subdocument's guid", async () => {
+  expect(await flushLegacySubdocument("legacy-guid/", "legacy-guid/page")).toBe(
+    "legacy",
+  );
+});
+
+describe("if the name of that log lacks the guid", () => {
+  let text: string;
+
+  test("the root stays saved", async () => {
+    text = await flushLegacySubdocument("legacy-name/", "legacy-name/other");
+  });
+
+  // The record names no ancestor, and only the application knows that log.
+  test.fails("the root saves what release 0.3.0 has left there", () => {
+    expect(text).toBe("legacy");
+  });
 });

@@ -723,3 +723,29 @@ test.each([{ isEdited: false }, { isEdited: true }])(
     await pollValue(() => provider.saveState).toBe("saved");
   },
 );
+
+test.each([{ isCompacted: false }, { isCompacted: true }])(
+  "a snapshot with other text under the log's ids is replaced, with isCompacted=$isCompacted",
+  async ({ isCompacted }) => {
+    const log = `same-ids-${isCompacted}`;
+    const author = await loadDocument(log);
+    await author.saveText("one");
+    if (isCompacted) {
+      await compactAndTrim(author.provider);
+    }
+    await author.saveText(" two");
+    author.provider.destroy();
+    const other = Object.assign(new Y.Doc(), { clientID: author.doc.clientID });
+    other.getText().insert(0, "bad two");
+    await putSnapshot(author.provider.client, log, other);
+
+    const { provider, saveText } = await loadDocument(log);
+
+    await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
+    await saveText("!");
+    expect(provider.saveState).toBe("offline");
+    const reader = await loadDocument(log);
+    expect(reader.getText()).toBe("one two!");
+    await pollValue(() => reader.provider.saveState).toBe("saved");
+  },
+);

@@ -113,13 +113,15 @@ export class ChangeDatabase {
     return (await rtop(store.getAll(selectPrefix([log])))) as ChangeRecord[];
   }
 
-  /** Returns some records of each subdocument below `log`. Concurrent calls share one scan. */
+  /** Returns some records of each subdocument below `log`, and of each other log of release 0.3.0. Concurrent calls share one scan. */
   async findDescendantRecords(log: string): Promise<ChangeRecord[]> {
     this.runningScan ??= this.readLastRecords().finally(
       () => (this.runningScan = undefined),
     );
-    return (await this.runningScan).filter(({ ancestorIds }) =>
-      ancestorIds?.some((id) => id.startsWith(formatLogId(log))),
+    return (await this.runningScan).filter(
+      ({ key, ancestorIds }) =>
+        ancestorIds?.some((id) => id.startsWith(formatLogId(log))) ??
+        key[0] !== log,
     );
   }
 

@@ -34,6 +34,7 @@ export interface RestorerContext extends Pick<
   onObsoleteRecord: (record: ChangeRecord) => void;
   /** Whether a subdocument, at any depth, has a provider of `log`. */
   hasDescendantProvider: (log: string) => boolean;
+  getSubdocumentGuids: () => Set<string>;
   /** Reports the log of a subdocument that has records and no provider. It follows the load. */
   onDescendantLog: (log: string) => void;
   onDatabaseError: (cause: unknown) => void;
@@ -49,6 +50,8 @@ export class ChangeRestorer {
   private subject?: string;
   private bootstrapId?: string;
   private hasLoaded = false;
+  /** Whether a server has accepted the page of a restored record without a token. */
+  private hasPublicRecord = false;
   /** Whether a client with a subject may save the records without one. */
   private mayAdopt?: boolean;
   private isAdoptionRequested = false;
@@ -91,7 +94,8 @@ export class ChangeRestorer {
   getIdentity(): LogIdentity & { subject: string } {
     return {
       subject: this.subject ?? NO_SUBJECT,
-      isPublic: this.isPublic(),
+      isPublic:
+        this.isPublic() || (this.subject === undefined && this.hasPublicRecord),
       bootstrapId: this.context.source.bootstrapId ?? this.bootstrapId,
       createdAfter: this.context.binding.createdAfter,
     };
@@ -113,14 +117,19 @@ export class ChangeRestorer {
         database.readRecords(log),
         database.findDescendantRecords(log),
       ]);
-      this.descendantRecords = descendantRecords;
+      this.descendantRecords = descendantRecords.filter(
+        (record) =>
+          record.ancestorIds ||
+          !this.hasLoaded ||
+          this.namesSubdocument(record),
+      );
       this.undecidedRecords = records
         .filter(
           ({ key }) =>
             key[2] !== this.ownWriterId && !this.restoredKeys.has(String(key)),
         )
         .sort((first, second) => first.storedMillis - second.storedMillis);
-      const found = [...this.undecidedRecords, ...descendantRecords];
+      const found = [...this.undecidedRecords, ...this.descendantRecords];
       if (
         found.length > 0 &&
         !this.isRestoring() &&
@@ -168,6 +177,7 @@ export class ChangeRestorer {
     );
     for (const record of this.selectRecords(owned)) {
       this.restoredKeys.add(String(record.key));
+      this.hasPublicRecord ||= record.isPublic === true;
       this.context.onRecord(record);
     }
     this.reportDescendants();
@@ -193,12 +203,21 @@ export class ChangeRestorer {
       const logs = this.descendantRecords
         .splice(0)
         .filter((record) => this.isOfCluster(record))
-        .filter((record) =>
-          record.ancestorIds?.some((id) => ownIds.includes(id)),
+        .filter(
+          (record) =>
+            record.ancestorIds?.some((id) => ownIds.includes(id)) ??
+            this.namesSubdocument(record),
         )
         .map(({ key }) => key[0]);
       new Set(logs).forEach((log) => onDescendantLog(log));
     }
+  }
+
+  /** A record of release 0.3.0 names no ancestor, so only the name of its log can show its parent. */
+  private namesSubdocument({ key: [log] }: ChangeRecord): boolean {
+    return [...this.context.getSubdocumentGuids()].some((guid) =>
+      `/${log}/`.includes(`/${guid}/`),
+    );
   }
 
   /** Returns undefined until a token or a server tells. */

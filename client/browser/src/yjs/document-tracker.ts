@@ -421,10 +421,12 @@ export class DocumentTracker {
     if (retained.destination) {
       const { log, binding, source } = retained.destination;
       this.source.bootstrapId ??= source.bootstrapId;
-      getUnverifiedContent(this.bindLog(log, binding.createdAfter)).addRanges(
-        getUnverifiedContent(binding).ranges,
-        this.doc,
+      const previous = getUnverifiedContent(binding);
+      const unverified = getUnverifiedContent(
+        this.bindLog(log, binding.createdAfter),
       );
+      unverified.addRanges(previous.ranges, this.doc);
+      unverified.hasOtherValues ||= previous.hasOtherValues;
     }
     // Without an origin, an UndoManager would take everybody's content for one edit of this user.
     const applyState = () => Y.applyUpdate(this.doc, retained.update, this);

@@ -101,6 +101,7 @@ export class LocalStore {
       {
         ...context,
         signal,
+        getSubdocumentGuids: () => context.doc.getSubdocGuids(),
         onSubject: () => {
           this.updateIdentity();
           context.onStateChange();

@@ -12,6 +12,7 @@ import type { Context } from "./context.js";
 import { decodeEntry } from "./entry-format.js";
 import { readLog } from "./follow-log.js";
 import { selectTrustedStart, type Trust } from "./read-start.js";
+import type { StoredDocument } from "./stored-document.js";
 
 /** The limit of a server's page. Scanning one takes about as long as applying 1,000 entries. */
 const MAX_PAGE_ENTRIES = 10_000;
@@ -24,15 +25,22 @@ export interface RangeScan {
 }
 
 /**
- * Returns the ranges of a trusted start and of the entries up to the log's current end. Returns undefined
- * after any failure, and for a start that only its first page classifies. `readTrustedContent` handles those.
+ * Returns the ranges of a trusted start and of the entries up to the log's current end. Returns undefined if
+ * those contradict `unchecked`, after any failure, and for a start that only its first page classifies.
+ * `readTrustedContent` handles those cases.
  */
 export async function scanTrustedRanges(
   context: Context,
+  unchecked: StoredDocument,
   onPage: () => void,
 ): Promise<RangeScan | undefined> {
   const start = await selectTrustedStart(context).catch(() => undefined);
-  if (!start || start.trust === "unknown" || start.from === "start") {
+  if (
+    !start ||
+    start.trust === "unknown" ||
+    start.from === "start" ||
+    unchecked.contradictsDocument(start.stored)
+  ) {
     return undefined;
   }
   const { stored, from, trust } = start;
@@ -41,7 +49,7 @@ export async function scanTrustedRanges(
     context,
     from,
     ({ entries, nextEntryNumber }) => {
-      scan.ranges = addEntryRanges(scan.ranges, entries);
+      scan.ranges = addEntryRanges(scan.ranges, entries, unchecked);
       scan.nextEntryNumber = nextEntryNumber;
       onPage();
     },
@@ -50,10 +58,11 @@ export async function scanTrustedRanges(
   return error ? undefined : scan;
 }
 
-/** Returns the union of `ranges` and those that `entries` list. Throws if one is not a sequence of updates. */
+/** Returns the union of `ranges` and those that `entries` list. Throws if one is invalid, or contradicts `unchecked`. */
 export function addEntryRanges(
   ranges: ContentRanges,
   entries: readonly Pick<Entry, "data">[],
+  unchecked: StoredDocument,
 ): ContentRanges {
   const { insertions, deletions } = createEmptyContent();
   // V8 allocates a buffer for the first view of each short array, which takes longer than the decoding.
@@ -64,6 +73,11 @@ export function addEntryRanges(
     for (const update of decodeEntry(view)) {
       const { structs, ds } = Y.decodeUpdate(update);
       for (const struct of structs) {
+        if (unchecked.contradictsStruct(struct)) {
+          throw new Error(
+            `the snapshot differs at client=${struct.id.client} and clock=${struct.id.clock}`,
+          );
+        }
         if (!(struct instanceof Y.Skip)) {
           addRange(
             insertions,

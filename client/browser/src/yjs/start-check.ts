@@ -178,7 +178,7 @@ export class StartCheck {
     const ranges = stored.getRanges();
     const readContext = { ...context, onError: () => undefined };
     const onPage = () => this.recordProgress();
-    const scan = await scanTrustedRanges(readContext, onPage);
+    const scan = await scanTrustedRanges(readContext, stored, onPage);
     await this.waitForEntry((scan?.nextEntryNumber ?? 1) - 1);
     context.signal.throwIfAborted();
     if (scan && stored.matchesRanges(scan.ranges, ranges)) {
@@ -193,10 +193,20 @@ export class StartCheck {
     this.unverified.removeRanges(trustedRanges);
     const hasMore =
       !trusted.stored.formatError && !includesContent(trustedRanges, ranges);
-    if (hasMore || !includesContent(stored.getRanges(), trustedRanges)) {
+    const hasOtherValues =
+      trusted.trust === "proved" &&
+      !trusted.stored.formatError &&
+      stored.contradictsDocument(trusted.stored);
+    this.unverified.hasOtherValues ||= hasOtherValues;
+    if (
+      hasMore ||
+      hasOtherValues ||
+      !includesContent(stored.getRanges(), trustedRanges)
+    ) {
       // Only the sender of a trusted read appends the edits in the surplus, and what edits depend on.
       this.unverified.wrongSnapshotEntryNumber =
-        hasMore && isSurplusProved(trusted, trustedRanges, ranges)
+        hasOtherValues ||
+        (hasMore && isSurplusProved(trusted, trustedRanges, ranges))
           ? start.snapshot?.entryNumber
           : undefined;
       this.onRestart(new RestartError());

@@ -18,6 +18,11 @@ import {
 } from "./entry-format.js";
 import { encodeDocument, type DocumentState } from "./snapshot-format.js";
 import {
+  contradictsStruct,
+  listStructs,
+  type Struct,
+} from "./struct-comparison.js";
+import {
   applyUpdates,
   groupUpdates,
   type StepRunner,
@@ -170,6 +175,7 @@ export class StoredDocument {
    */
   matchesRanges(listed: ContentRanges, earlierRanges: ContentRanges): boolean {
     return (
+      !this.snapshotHasGap &&
       !this.hasPendingUpdates() &&
       includesContent(this.getRanges(), listed) &&
       includesRanges(listed.insertions, earlierRanges.insertions) &&
@@ -181,22 +187,27 @@ export class StoredDocument {
 
   /** Yjs deletes each value of a key but the last, also if no update lists that deletion. */
   private hasOnlyReplacedValues(ranges: RangeSet): boolean {
-    return [...ranges.clients].every(([client, clientRanges]) => {
-      const structs = this.doc.store.clients.get(client) ?? [];
-      return clientRanges.every(({ clock, len }) =>
-        structs
-          .slice(
-            Y.findIndexSS(structs, clock),
-            Y.findIndexSS(structs, clock + len - 1) + 1,
-          )
-          .every(
-            (struct) =>
-              struct instanceof Y.Item &&
-              struct.parentSub !== null &&
-              struct.right !== null,
-          ),
-      );
-    });
+    return [...ranges.clients].every(([client, clientRanges]) =>
+      clientRanges.every(({ clock, len }) =>
+        listStructs(this.doc, client, clock, clock + len).every(
+          (struct) =>
+            struct instanceof Y.Item &&
+            struct.parentSub !== null &&
+            struct.right !== null,
+        ),
+      ),
+    );
+  }
+
+  /** Returns whether this document has another position or value for an id of the `decoded` struct. */
+  contradictsStruct(decoded: Struct): boolean {
+    return contradictsStruct(this.doc, decoded);
+  }
+
+  /** Takes time in proportion to the size of `other`. */
+  contradictsDocument(other: StoredDocument): boolean {
+    const { structs } = Y.decodeUpdate(Y.encodeStateAsUpdate(other.doc));
+    return structs.some((struct) => this.contradictsStruct(struct));
   }
 
   /** Includes the updates of `local` that wait for a predecessor. */

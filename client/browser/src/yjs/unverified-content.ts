@@ -15,6 +15,7 @@ import {
 import type { LogBinding } from "./context.js";
 import { encodeStructs } from "./split-update.js";
 import type { StoredDocument } from "./stored-document.js";
+import type { Struct } from "./struct-comparison.js";
 
 const collectNothing = () => false;
 
@@ -36,6 +37,8 @@ export class UnverifiedContent {
   ranges = createEmptyContent();
   /** The position of a snapshot with changes that are in no entry, which is yet to be replaced. */
   wrongSnapshotEntryNumber?: number;
+  /** Whether a snapshot had other content under ids of the log, which no later entry corrects. */
+  hasOtherValues = false;
 
   /** The unsaved restored updates with content that the document lacks. They must be appended first. */
   collectedUpdates: Uint8Array[] = [];
@@ -57,7 +60,10 @@ export class UnverifiedContent {
 
   isEmpty(): boolean {
     const { insertions, deletions } = this.ranges;
-    return insertions.clients.size + deletions.clients.size === 0;
+    return (
+      !this.hasOtherValues &&
+      insertions.clients.size + deletions.clients.size === 0
+    );
   }
 
   /** Must precede the application of `ranges` to `doc`, whose earlier changes may be unsaved edits. */
@@ -236,8 +242,6 @@ export class UnverifiedContent {
       .some(Boolean);
   }
 }
-
-type Struct = ReturnType<typeof Y.decodeUpdate>["structs"][number];
 
 function listReferences(struct: Struct): Y.ID[] {
   return struct instanceof Y.Item
