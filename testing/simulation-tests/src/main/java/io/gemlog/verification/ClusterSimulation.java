@@ -216,7 +216,10 @@ public final class ClusterSimulation {
       if (shard.hasFenceState(Fence.State.INCOMPLETE)
           || (shard.hasFenceState(Fence.State.SALVAGING)
               && !confirmations.hasAskedForConfirmation(shard))) {
-        SELF_RECOVERY.check(budget.isStranded(shard.shard()), "%s is not stranded", shard);
+        SELF_RECOVERY.check(
+            budget.isStranded(shard.shard()) || confirmations.isEmptyAndUnconfirmed(shard),
+            "%s is not stranded",
+            shard);
       }
       Position seal = shard.recoveries().getSeal();
       Position previousSeal = sealsByShard.put(shard.shard(), seal);

@@ -29,6 +29,7 @@ final class ConfirmationAudit {
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final LossBudget budget;
+  private final CommittedShards committedShards;
   private final Map<Member, Long> registrationNanos = new HashMap<>();
   private final Set<Member> rebootedMembers = new HashSet<>();
 
@@ -39,6 +40,7 @@ final class ConfirmationAudit {
     this.simulation = simulation;
     this.cluster = cluster;
     this.budget = budget;
+    this.committedShards = new CommittedShards(simulation.getNetwork(), cluster.getMonitor());
     cluster.getMonitor().addListener(this::checkShards);
     simulation
         .getNetwork()
@@ -67,10 +69,7 @@ final class ConfirmationAudit {
         unconfirmedEpochsByShard.put(shard.shard(), shard.epoch());
         SELF_RECOVERY.check(
             shard.mayBeSuperseded()
-                ? shard.getServerIds().stream()
-                        .map(Partitions::getServerId)
-                        .anyMatch(namedLostServerIds::contains)
-                    || mayHaveLostViews(shard)
+                ? mayLackConfiguration(shard)
                 : hasLostFloor(shard)
                     || (copies.stream().anyMatch(rebootedMembers::contains)
                         && (copies.stream().anyMatch(budget::isLost)
@@ -79,6 +78,23 @@ final class ConfirmationAudit {
             shard);
       }
     }
+  }
+
+  private boolean mayLackConfiguration(ShardConfiguration shard) {
+    return shard.getServerIds().stream()
+            .map(Partitions::getServerId)
+            .anyMatch(namedLostServerIds::contains)
+        || mayHaveLostViews(shard);
+  }
+
+  /**
+   * Returns whether {@code shard} would rightly ask for a confirmation, but has never committed a
+   * record. Its servers cannot tell that from a move that the controllers lack, and need a salvage.
+   */
+  boolean isEmptyAndUnconfirmed(ShardConfiguration shard) {
+    return shard.mayBeSuperseded()
+        && mayLackConfiguration(shard)
+        && !committedShards.containsShard(shard.shard());
   }
 
   private boolean hasLostFloor(ShardConfiguration shard) {
