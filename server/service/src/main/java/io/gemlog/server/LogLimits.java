@@ -5,6 +5,7 @@ import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogStart;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
+import io.gemlog.protocol.WriterFence;
 import io.gemlog.protocol.cluster.IndexSpace;
 import io.gemlog.protocol.cluster.Member;
 import io.gemlog.protocol.cluster.ServerInfo;
@@ -32,8 +33,12 @@ final class LogLimits {
         : null;
   }
 
-  /** Omits the {@link LogStart}, which a trim adds beyond the limit and a restore writes again. */
-  private static int countBytes(LogProperties properties) {
+  /**
+   * Omits the {@link LogStart}, which a trim adds beyond the limit and a restore writes again, and
+   * the epoch, so that no writer can prevent its fence.
+   */
+  private static int countBytes(LogProperties all) {
+    LogProperties properties = WriterFence.omitEpoch(all);
     return properties.getValue(LogStart.KEY).length() > LogStart.TRIMMED.getValue().length()
         ? properties.estimateBytes()
         : LogStart.omitKey(properties).estimateBytes();

@@ -143,6 +143,9 @@ final class ReadQuery extends Query<List<Entry>> {
     if (!request.includeProperties()) {
       return LogProperties.EMPTY;
     }
+    if (shard.getSealedLogs().isDeletedByLoss(request.name())) {
+      return shard.getSealedLogs().getDeletedState(request.name()).properties();
+    }
     List<String> keys = request.propertyKeys();
     LogState stored = shard.getStorage().getLogState(request.name());
     LogProperties summary = stored.properties();

@@ -55,7 +55,12 @@ public final class SealedLogs {
 
   /** Returns whether the storage has a staged log whose name counts as deleted after a loss. */
   boolean hasLostStagedLog(LogName name) {
-    return predatesSeal(name) && !isSealed(name) && storage.getLogState(name).exists();
+    return isDeletedByLoss(name) && storage.getLogState(name).exists();
+  }
+
+  /** Returns whether an accepted loss has replaced the stored state, with all its properties. */
+  boolean isDeletedByLoss(LogName name) {
+    return predatesSeal(name) && !isSealed(name);
   }
 
   /** Returns whether a listing may lack logs whose loss no operator has accepted. */
@@ -75,7 +80,7 @@ public final class SealedLogs {
 
   /** Returns the committed state that the primary sees, which may be that of a staged fork. */
   LogState getStateWithStaging(LogName name) {
-    if (predatesSeal(name) && !isSealed(name)) {
+    if (isDeletedByLoss(name)) {
       return getDeletedState(name);
     }
     // A delete of format 2 has stored no createdAfter.

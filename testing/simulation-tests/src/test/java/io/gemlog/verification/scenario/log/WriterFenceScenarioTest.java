@@ -8,6 +8,7 @@ import io.gemlog.client.GemlogClient;
 import io.gemlog.client.OrderConflictException;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.LifecycleProperties;
+import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogCursor;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.WriteCondition;
@@ -132,6 +133,39 @@ final class WriterFenceScenarioTest extends ShardScenario {
     }
     assertThat(awaitResult(client.fence(LOG))).isGreaterThan(2);
     assertThat(awaitResult(client.fence("lost"))).isGreaterThan(2);
+  }
+
+  @Test
+  void readAfterAnAcceptedLossHasTheEpochThatWritesNeed() {
+    awaitResult(fenceLog(LOG).delete(LOG));
+    runFor(ofSeconds(1));
+    powerOff(backup2);
+    waitForMembers(primary, backup1);
+    awaitResult(client.append("lost", encode("a")));
+    wipe(listOtherServers(backup2).toArray(ClusterNode[]::new));
+    recoverAsAdvised();
+    acceptLoss();
+    client = createCaller(cluster.getServerAddresses()).client();
+
+    long epoch = awaitResult(client.getState(LOG)).getWriterEpoch();
+
+    assertThat(epoch).isGreaterThan(1);
+    awaitResult(client.withWriterEpoch(epoch).append(LOG, encode("x")));
+  }
+
+  @Test
+  void logAtItsLimitOfPropertiesCanBeFenced() {
+    for (int index = 0; index < 18; index++) {
+      updateProperty("filler" + index, "x".repeat(250_000));
+    }
+    updateProperty("last", "x".repeat(100_000));
+    int usedBytes = awaitResult(client.getState(LOG)).properties().estimateBytes();
+    updateProperty("last", "x".repeat(100_000 + Limits.MAX_LOG_PROPERTIES_BYTES - usedBytes));
+    assertFails(submitProperty("k", "v"), RejectedException.class);
+
+    awaitResult(client.fence(LOG));
+
+    assertFails(client.append(LOG, encode("x")), FencedException.class);
   }
 
   private GemlogClient fenceLog(String log) {
