@@ -21,6 +21,9 @@ import io.gemlog.runtime.security.NodeCredentials;
 import io.gemlog.runtime.security.PeerCertificate;
 import io.gemlog.runtime.security.RequestAuthorizer;
 import io.gemlog.runtime.security.TokenVerifier;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLSession;
@@ -73,6 +76,23 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     this.acceptor = acceptor;
     connection.setObserver(this);
     connection.setMaxFrameBytes(MAX_UNIDENTIFIED_FRAME_BYTES);
+    if (owner.credentials != null) {
+      connection.prependHandler(new HandshakeMeter());
+    }
+  }
+
+  /** Reports the input before the {@link Hello}, of which TLS may retain over 100 KiB. */
+  private final class HandshakeMeter extends ChannelInboundHandlerAdapter {
+    private long receivedBytes;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object input) {
+      receivedBytes += ((ByteBuf) input).readableBytes();
+      context.fireChannelRead(input);
+      if (!owner.chargeHandshake(AcceptedConnection.this, receivedBytes) && !context.isRemoved()) {
+        context.pipeline().remove(this);
+      }
+    }
   }
 
   @Override

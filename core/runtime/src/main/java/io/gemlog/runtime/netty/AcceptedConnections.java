@@ -1,5 +1,7 @@
 package io.gemlog.runtime.netty;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.gemlog.protocol.message.RefusalCode;
 import io.gemlog.runtime.Connection;
 import io.gemlog.runtime.ConnectionHandler;
@@ -10,8 +12,10 @@ import io.gemlog.runtime.Settings;
 import io.gemlog.runtime.security.NodeCredentials;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -30,6 +34,12 @@ final class AcceptedConnections {
   private static final Logger LOGGER = LoggerFactory.getLogger(AcceptedConnections.class);
   private static final int MAX_UNIDENTIFIED_CONNECTIONS = 1024;
   private static final int EVICTION_TICKS = 3;
+
+  /** The limit on unidentified connections covers a TLS handshake and a Hello up to this size. */
+  private static final int MAX_UNCHARGED_HANDSHAKE_BYTES = 8 << 10;
+
+  /** The input of all larger handshakes. */
+  private static final int MAX_HANDSHAKE_BYTES = 4 << 20;
 
   /** The rest stays free for the responses to quiet clients. */
   private static final double MAX_USED_SHARE = 0.97;
@@ -50,6 +60,11 @@ final class AcceptedConnections {
   private final MemoryAccount buffers;
   private final Set<AcceptedConnection> unidentified = new LinkedHashSet<>();
   private final Set<AcceptedConnection> clients = new LinkedHashSet<>();
+
+  /** The unidentified connections with much input, oldest first. */
+  private final Map<AcceptedConnection, Long> handshakeBytesByConnection = new LinkedHashMap<>();
+
+  private long handshakeBytes;
 
   /** The ticks for which stalled clients are still disconnected, after another lacked capacity. */
   private int evictionTicks;
@@ -92,6 +107,30 @@ final class AcceptedConnections {
     return accepted;
   }
 
+  /**
+   * Notes that {@code connection} has received {@code bytes} in total, and closes the oldest large
+   * handshakes beyond their limit. Returns false if it is no longer unidentified.
+   */
+  boolean chargeHandshake(AcceptedConnection connection, long bytes) {
+    if (!unidentified.contains(connection)) {
+      return false;
+    }
+    if (bytes > MAX_UNCHARGED_HANDSHAKE_BYTES) {
+      handshakeBytes +=
+          bytes - requireNonNullElse(handshakeBytesByConnection.put(connection, bytes), 0L);
+    }
+    while (handshakeBytes > MAX_HANDSHAKE_BYTES) {
+      AcceptedConnection oldest = handshakeBytesByConnection.keySet().iterator().next();
+      releaseHandshake(oldest);
+      oldest.abort("connections without a Hello exceed inputBytes=" + MAX_HANDSHAKE_BYTES);
+    }
+    return true;
+  }
+
+  private void releaseHandshake(AcceptedConnection connection) {
+    handshakeBytes -= requireNonNullElse(handshakeBytesByConnection.remove(connection), 0L);
+  }
+
   /** Counts {@code connection} as a client, or disconnects it and returns false. */
   boolean admitClient(AcceptedConnection connection) {
     int limit = limitCount(DescriptorShare.CLIENTS, maxClientCount);
@@ -101,6 +140,7 @@ final class AcceptedConnections {
       return false;
     }
     unidentified.remove(connection);
+    releaseHandshake(connection);
     if (clients.add(connection)) {
       DescriptorShare.CLIENTS.addConnections(1);
     }
@@ -109,6 +149,7 @@ final class AcceptedConnections {
 
   /** Ends the limits on a connection that has closed or belongs to a node. */
   void removeConnection(AcceptedConnection connection) {
+    releaseHandshake(connection);
     boolean wasClient = clients.remove(connection);
     DescriptorShare.CLIENTS.addConnections(wasClient ? -1 : 0);
     if (wasClient || unidentified.remove(connection)) {

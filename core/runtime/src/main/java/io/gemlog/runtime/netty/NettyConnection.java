@@ -188,6 +188,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return state == State.OPEN;
   }
 
+  /** Adds {@code handler} before TLS. */
+  void prependHandler(ChannelHandler handler) {
+    requireNonNull(channel).pipeline().addFirst(handler);
+  }
+
   @Nullable SSLSession findTlsSession() {
     SslHandler tls = requireNonNull(channel).pipeline().get(SslHandler.class);
     return tls == null ? null : tls.engine().getSession();

@@ -23,12 +23,17 @@ import io.gemlog.runtime.security.SecuritySettings;
 import io.gemlog.runtime.security.TokenKeys;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,6 +183,40 @@ final class NodeTrustTest {
                 NodeCredentials.UNCONFIRMED_MESSAGE));
     assertThat(takeNext(inbound.messages)).isInstanceOf(Hello.class);
     assertThat(inbound.messages).containsExactly(new FetchStatistics(1));
+  }
+
+  @Test
+  void largeHandshakesAreClosedBeyondTheirLimitAndNodesPass() throws Exception {
+    RecordingHandler admitted = openAdmittedConnection(Role.SERVER);
+    // A whole record. With the start of another, it is most of a ClientHello of 32,000 bytes.
+    byte[] record = Arrays.copyOf(HexFormat.of().parseHex("160301400001007d00"), 5 + (16 << 10));
+    List<Socket> sockets = new ArrayList<>();
+
+    for (int count = 0; count < 150; count++) {
+      Socket socket = new Socket(address.host(), address.port());
+      resources.add(socket);
+      sockets.add(socket);
+      socket.setSoTimeout(1);
+      socket.getOutputStream().write(record);
+      socket.getOutputStream().write(record, 0, 15_000);
+    }
+    while (sockets.stream().allMatch(NodeTrustTest::isOpen)) {
+      Thread.sleep(10);
+    }
+
+    // The timeout of a handshake would close all of them together.
+    Thread.sleep(1000);
+    assertThat(sockets).anyMatch(NodeTrustTest::isOpen);
+    openAdmittedConnection(Role.SERVER);
+    assertThat(admitted.closeEvents).isEmpty();
+  }
+
+  private static boolean isOpen(Socket socket) {
+    try {
+      return socket.getInputStream().read() >= 0;
+    } catch (IOException e) {
+      return e instanceof SocketTimeoutException;
+    }
   }
 
   private RecordingHandler openAdmittedConnection(Role role) throws Exception {

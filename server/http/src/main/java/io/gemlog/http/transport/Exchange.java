@@ -224,6 +224,7 @@ public abstract sealed class Exchange permits Http1Exchange, Http2Exchange, Sock
   public Authorization getAuthorization() {
     if (authorization == null) {
       authorization = worker.authenticateRequest(findHeader(HttpHeaderNames.AUTHORIZATION));
+      PartialInputMeter.markAuthorized(channel);
     }
     return authorization;
   }

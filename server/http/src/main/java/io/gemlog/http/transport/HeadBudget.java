@@ -17,11 +17,15 @@ final class HeadBudget {
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
-  /** The {@link IncompleteHeads} have a limit of their own, or they would refuse complete ones. */
-  private final AtomicLong incompleteBytes = new AtomicLong();
+  /** The {@link IncompleteHeads} have limits of their own, or they would refuse complete ones. */
+  final IncompleteHeads.Limit anonymousInput;
+
+  final IncompleteHeads.Limit authorizedInput;
 
   HeadBudget(long bufferBytes) {
     this.limitBytes = Math.max(bufferBytes / 4, 1 << 20);
+    this.anonymousInput = new IncompleteHeads.Limit(limitBytes, new AtomicLong());
+    this.authorizedInput = new IncompleteHeads.Limit(2 * limitBytes, new AtomicLong());
   }
 
   /** Returns the bytes to pass to {@link #releaseBytes}, or throws {@link HttpError}. */
@@ -36,14 +40,6 @@ final class HeadBudget {
               .formatted(limitBytes));
     }
     return headBytes;
-  }
-
-  void addIncompleteBytes(int bytes) {
-    incompleteBytes.addAndGet(bytes);
-  }
-
-  boolean exceedsIncompleteLimit() {
-    return incompleteBytes.get() > limitBytes;
   }
 
   void releaseBytes(int bytes) {

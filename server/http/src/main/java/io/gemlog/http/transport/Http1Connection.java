@@ -39,6 +39,7 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
 
   final HttpWorker worker;
   final Channel channel;
+  final RequestDecoder decoder = new RequestDecoder(this::onInput);
   private final Queue<Object> pipelinedInput = new ArrayDeque<>(0);
   private State state = State.IDLE;
   private long deadlineNanos;
@@ -281,6 +282,11 @@ final class Http1Connection extends ChannelInboundHandlerAdapter implements Http
     } else {
       refuseRequest(admissionRefusal == null ? worker.createSlowSenderRefusal() : admissionRefusal);
     }
+  }
+
+  @Override
+  public int getPartialInputBytes() {
+    return decoder.getPartialInputBytes();
   }
 
   @Override

@@ -44,6 +44,8 @@ final class Http2Codec extends Http2ConnectionHandler {
       2 * (HeaderLimits.MAX_LINE_BYTES + HeaderLimits.MAX_HEADER_BYTES)
           + HeaderLimits.MAX_HEADER_COUNT * FIELD_OVERHEAD_BYTES;
 
+  private final FrameScanner.Http2Frames frames = new FrameScanner.Http2Frames();
+
   private Http2Codec(
       Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
     super(decoder, encoder, settings);
@@ -61,6 +63,16 @@ final class Http2Codec extends Http2ConnectionHandler {
         .incrementWindowSize(
             connection().connectionStream(),
             CONNECTION_WINDOW_BYTES - Http2CodecUtil.DEFAULT_WINDOW_SIZE);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object input) throws Exception {
+    frames.scanInput((ByteBuf) input);
+    super.channelRead(context, input);
+  }
+
+  int getPartialInputBytes() {
+    return internalBuffer().capacity() + frames.getHeaderBlockBytes();
   }
 
   @Override

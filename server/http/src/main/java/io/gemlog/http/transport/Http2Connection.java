@@ -33,7 +33,6 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
   /** When the connection closes, if no stream is open then or it has an admission refusal. */
   private long deadlineNanos;
 
-  private long headCount;
   private long goAwayNanos;
   private long windowDeadlineNanos;
 
@@ -67,7 +66,6 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
       int padding,
       boolean endOfStream)
       throws Http2Exception {
-    headCount++;
     Http2Stream stream = codec.connection().stream(streamId);
     Http2Exchange exchange = stream.getProperty(exchangeKey);
     if (exchange == null) { // Otherwise these are trailers.
@@ -159,13 +157,8 @@ final class Http2Connection extends Http2EventAdapter implements HttpConnection 
   }
 
   @Override
-  public boolean hasOpenRequest() {
-    return codec.connection().numActiveStreams() > 0;
-  }
-
-  @Override
-  public long getMessageCount() {
-    return headCount;
+  public int getPartialInputBytes() {
+    return codec.getPartialInputBytes();
   }
 
   @Override

@@ -22,15 +22,8 @@ interface HttpConnection {
     return true;
   }
 
-  /** For the {@link PartialInputMeter}. */
-  default boolean hasOpenRequest() {
-    return true;
-  }
-
-  /** Counts the complete WebSocket messages or HTTP/2 heads, for the {@link PartialInputMeter}. */
-  default long getMessageCount() {
-    return 0;
-  }
+  /** Returns the input that the decoders retain, for the {@link PartialInputMeter}. */
+  int getPartialInputBytes();
 
   /** Asks each open live read to complete its response. */
   void endLiveReads();

@@ -70,7 +70,8 @@ final class HttpWorker {
   final long idleTimeoutNanos;
   private final NettyRuntime runtime;
   private final ReadScheduler readScheduler;
-  private final IncompleteHeads incompleteHeads;
+  private final IncompleteHeads anonymousInput;
+  private final IncompleteHeads authorizedInput;
   private final HostPolicy hosts;
   private final @Nullable NodeCredentials credentials;
   private final Map<String, Route> routes;
@@ -121,7 +122,8 @@ final class HttpWorker {
             .toList();
     this.budget = limits.budget();
     this.headBudget = limits.heads();
-    this.incompleteHeads = new IncompleteHeads(headBudget);
+    this.anonymousInput = new IncompleteHeads(headBudget.anonymousInput);
+    this.authorizedInput = new IncompleteHeads(headBudget.authorizedInput);
     this.memoryQueue = memoryQueue;
     this.watches = watches;
     this.chunkPacer = new ChunkPacer(runtime::getNanoTime, runtime::schedule);
@@ -182,13 +184,16 @@ final class HttpWorker {
     if (refusal != null && !evictIncompleteSender()) {
       connection.refuseAdmission(refusal);
     }
-    ChannelPipeline pipeline = channel.pipeline().addLast(new PartialInputMeter(incompleteHeads));
+    ChannelPipeline pipeline = channel.pipeline();
+    pipeline.addLast(
+        new PartialInputMeter(
+            anonymousInput, authorizedInput, usesTls(), connection::getPartialInputBytes));
     if (credentials != null) {
       pipeline.addLast(createTlsHandler(credentials, connection));
     }
     pipeline.addLast(
         new ProtocolDetector(connection::onInput, () -> switchToHttp2(connection)),
-        new RequestDecoder(connection::onInput, incompleteHeads),
+        connection.decoder,
         connection);
     connections.put(channel, connection);
     watchedConnections.add(connection);
@@ -228,7 +233,7 @@ final class HttpWorker {
     HttpConnection installed = installer.get();
     PartialInputMeter meter = channel.pipeline().get(PartialInputMeter.class);
     if (meter != null) { // A closed channel has no handlers.
-      meter.setConnection(installed);
+      meter.setDecoderBytes(installed::getPartialInputBytes);
     }
     if (watchedConnections.remove(connections.replace(channel, installed))) {
       watchedConnections.add(installed);

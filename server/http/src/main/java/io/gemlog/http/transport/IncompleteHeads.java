@@ -5,20 +5,24 @@ import static java.util.Objects.requireNonNullElse;
 import io.netty.channel.Channel;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the memory of the large heads and messages that are still arriving, which nobody has
- * authenticated. Beyond the limit it closes the oldest, so new requests pass. Owned by the loop.
+ * Bounds the memory of the large heads, messages and TLS records that are still arriving. Beyond
+ * the limit it closes the oldest, so new requests pass. Owned by the loop.
  */
 final class IncompleteHeads {
   /** The limit on connections covers this much. */
   private static final int MAX_UNCHARGED_BYTES = 4 << 10;
 
-  private final HeadBudget budget;
+  /** Shared by the loops of a listener. */
+  record Limit(long maxBytes, AtomicLong usedBytes) {}
+
+  private final Limit limit;
   private final SequencedMap<Channel, Integer> bytesByChannel = new LinkedHashMap<>();
 
-  IncompleteHeads(HeadBudget budget) {
-    this.budget = budget;
+  IncompleteHeads(Limit limit) {
+    this.limit = limit;
   }
 
   /** Notes that {@code channel} retains {@code bytes} of a head, which is 0 if it has none. */
@@ -27,18 +31,19 @@ final class IncompleteHeads {
       releaseHead(channel);
       return;
     }
-    budget.addIncompleteBytes(bytes - requireNonNullElse(bytesByChannel.put(channel, bytes), 0));
-    while (budget.exceedsIncompleteLimit() && bytesByChannel.size() > 1) {
+    limit.usedBytes.addAndGet(bytes - requireNonNullElse(bytesByChannel.put(channel, bytes), 0));
+    while (limit.usedBytes.get() > limit.maxBytes && bytesByChannel.size() > 1) {
       Channel oldest = bytesByChannel.firstEntry().getKey();
       releaseHead(oldest);
-      oldest.close();
+      // Closes below TLS, whose closing alert would wait behind the unsent output.
+      oldest.pipeline().firstContext().close();
     }
   }
 
   void releaseHead(Channel channel) {
     Integer bytes = bytesByChannel.isEmpty() ? null : bytesByChannel.remove(channel);
     if (bytes != null) {
-      budget.addIncompleteBytes(-bytes);
+      limit.usedBytes.addAndGet(-bytes);
     }
   }
 }

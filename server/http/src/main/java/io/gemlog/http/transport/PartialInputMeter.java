@@ -1,57 +1,105 @@
 package io.gemlog.http.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Charges to {@link IncompleteHeads} what a WebSocket or an HTTP/2 connection without an open
- * request may retain: all input from the last read that completed a message. It precedes TLS and
- * the codecs, so it covers each of their buffers. Owned by the loop.
+ * Charges to {@link IncompleteHeads} the input that TLS and the decoders of a connection retain
+ * between reads. It precedes them in the pipeline. Owned by the loop. See
+ * journal/incomplete-tls-input.md.
  */
 final class PartialInputMeter extends ChannelInboundHandlerAdapter {
-  /** About the most that the codecs retain. */
-  private static final int MAX_CHARGE_BYTES = 96 << 10;
+  /** An upload is nearly always within a frame, so this much input renews its charge's age. */
+  private static final int PROGRESS_BYTES = 16 << 10;
 
-  private final IncompleteHeads incompleteHeads;
+  /** More than TLS retains of a handshake. */
+  private static final int MAX_HANDSHAKE_BYTES = 64 << 10;
 
-  /** Null under HTTP/1.1, whose decoder charges its own input. */
-  private @Nullable HttpConnection connection;
+  private final IncompleteHeads authorizedInput;
 
-  private long messageCount;
-  private int readBytes;
-  private int retainedBytes;
+  /** Null without TLS. */
+  private final FrameScanner.@Nullable TlsRecords records;
 
-  PartialInputMeter(IncompleteHeads incompleteHeads) {
-    this.incompleteHeads = incompleteHeads;
+  private IncompleteHeads account;
+  private IntSupplier decoderBytes;
+  private boolean handshakeComplete;
+  private long progressBytes;
+
+  /** {@code decoderBytes} returns what the decoders behind TLS retain. */
+  PartialInputMeter(
+      IncompleteHeads anonymousInput,
+      IncompleteHeads authorizedInput,
+      boolean usesTls,
+      IntSupplier decoderBytes) {
+    this.account = anonymousInput;
+    this.authorizedInput = authorizedInput;
+    this.records = usesTls ? new FrameScanner.TlsRecords() : null;
+    this.decoderBytes = decoderBytes;
   }
 
-  void setConnection(HttpConnection connection) {
-    this.connection = connection;
+  /** Moves {@code channel} to the limit that connections without a valid token cannot use. */
+  static void markAuthorized(Channel channel) {
+    PartialInputMeter meter = channel.pipeline().get(PartialInputMeter.class);
+    if (meter != null && !meter.account.equals(meter.authorizedInput)) {
+      meter.account.releaseHead(channel);
+      meter.account = meter.authorizedInput;
+    }
+  }
+
+  void setDecoderBytes(IntSupplier decoderBytes) {
+    this.decoderBytes = decoderBytes;
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object input) {
-    readBytes = Math.min(readBytes + ((ByteBuf) input).readableBytes(), MAX_CHARGE_BYTES);
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    progressBytes += input.readableBytes();
+    if (records != null) {
+      records.scanInput(input);
+    }
     context.fireChannelRead(input);
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     context.fireChannelReadComplete();
-    if (connection != null) {
-      int earlierBytes = connection.getMessageCount() == messageCount ? retainedBytes : 0;
-      messageCount = connection.getMessageCount();
-      retainedBytes =
-          connection.hasOpenRequest() ? 0 : Math.min(earlierBytes + readBytes, MAX_CHARGE_BYTES);
-      incompleteHeads.updateHead(context.channel(), retainedBytes);
+    if (progressBytes >= PROGRESS_BYTES) {
+      progressBytes = 0;
+      account.releaseHead(context.channel());
     }
-    readBytes = 0;
+    updateCharge(context.channel());
+  }
+
+  private void updateCharge(Channel channel) {
+    account.updateHead(
+        channel, channel.isOpen() ? decoderBytes.getAsInt() + computeTlsBytes(channel) : 0);
+  }
+
+  private int computeTlsBytes(Channel channel) {
+    if (records == null) {
+      return 0;
+    }
+    if (!handshakeComplete) {
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      handshakeComplete = tls != null && tls.handshakeFuture().isSuccess();
+    }
+    // TLS allocates a whole record at its start. A busy loop reads a part of many at once, which
+    // must not close them.
+    int recordBytes =
+        records.getDeclaredBytes() == 0 || ReadScheduler.isQueued(channel)
+            ? records.getReceivedBytes()
+            : records.getDeclaredBytes();
+    long handshakeBytes = handshakeComplete ? 0 : records.getCompleteBytes();
+    return recordBytes + (int) Math.min(handshakeBytes, MAX_HANDSHAKE_BYTES);
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    incompleteHeads.releaseHead(context.channel());
+    account.releaseHead(context.channel());
   }
 }

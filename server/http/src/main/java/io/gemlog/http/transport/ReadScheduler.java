@@ -66,8 +66,7 @@ final class ReadScheduler {
 
   /** Returns whether {@code channel} waits for a turn. */
   static boolean isQueued(Channel channel) {
-    Input input = channel.config().getRecvByteBufAllocator();
-    return input.queued;
+    return channel.config().getRecvByteBufAllocator() instanceof Input input && input.queued;
   }
 
   private void endIteration() {

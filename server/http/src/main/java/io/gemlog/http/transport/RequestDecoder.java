@@ -5,7 +5,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.AsciiString;
@@ -16,22 +15,18 @@ final class RequestDecoder extends HttpRequestDecoder {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
   private final Runnable inputListener;
-  private final IncompleteHeads incompleteHeads;
   private int headerCount;
 
   /** The decoded bytes of the incomplete head. */
   private int headBytes;
 
-  private boolean inBody;
-
-  RequestDecoder(Runnable inputListener, IncompleteHeads incompleteHeads) {
+  RequestDecoder(Runnable inputListener) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HeaderLimits.MAX_LINE_BYTES)
             .setMaxHeaderSize(HeaderLimits.MAX_HEADER_BYTES)
             .setMaxChunkSize(MAX_CHUNK_BYTES));
     this.inputListener = inputListener;
-    this.incompleteHeads = incompleteHeads;
   }
 
   @Override
@@ -44,22 +39,12 @@ final class RequestDecoder extends HttpRequestDecoder {
       headBytes += input.readerIndex() - startIndex;
     } else {
       headBytes = 0;
-      inBody = !(output.getLast() instanceof LastHttpContent);
     }
   }
 
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+  int getPartialInputBytes() {
     int fieldBytes = headBytes == 0 ? 0 : headerCount * HeadBudget.FIELD_OVERHEAD_BYTES;
-    incompleteHeads.updateHead(
-        context.channel(), inBody ? 0 : internalBuffer().capacity() + headBytes + fieldBytes);
-    super.channelReadComplete(context);
-  }
-
-  @Override
-  protected void handlerRemoved0(ChannelHandlerContext context) throws Exception {
-    incompleteHeads.releaseHead(context.channel());
-    super.handlerRemoved0(context);
+    return internalBuffer().capacity() + headBytes + fieldBytes;
   }
 
   @Override

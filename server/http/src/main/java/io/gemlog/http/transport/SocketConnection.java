@@ -10,10 +10,8 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.util.HashMap;
@@ -38,20 +36,17 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   /** Below the client's timeout of 750 ms, and above the time in which a cut shows. */
   private static final long WAIT_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  private static final WebSocketDecoderConfig DECODER_CONFIG =
-      WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(SocketMessage.MAX_BYTES).build();
-
   final HttpWorker worker;
   final Channel channel;
   final SocketOutput output;
   final SocketLiveness liveness = new SocketLiveness();
+  private final SocketDecoder decoder = new SocketDecoder();
   private final Map<Integer, SocketExchange> exchanges = new HashMap<>();
 
   /** The exchanges with an incomplete body. */
   private final Set<SocketExchange> uploads = new HashSet<>();
 
   private long idleDeadlineNanos;
-  private long messageCount;
   private long nextWaitReportNanos = Long.MIN_VALUE;
   private boolean drainAnnounced;
 
@@ -61,11 +56,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     this.channel = channel;
     restartIdleTimeout();
     var aggregator = new WebSocketFrameAggregator(SocketMessage.MAX_BYTES);
-    aggregator.setMaxCumulationBufferComponents(2); // Each fragment retains a whole read buffer.
+    aggregator.setMaxCumulationBufferComponents(2); // Each has objects that are not charged.
     var encoder = new WebSocket13FrameEncoder(/* maskPayload= */ false);
-    channel
-        .pipeline()
-        .addLast(encoder, new WebSocket13FrameDecoder(DECODER_CONFIG), aggregator, this);
+    channel.pipeline().addLast(encoder, decoder, aggregator, this);
     this.output = new SocketOutput(this, channel.pipeline().context(encoder));
     output.writeMessages(Kind.HELLO, 0, hello, Exchange.NO_BODY);
   }
@@ -89,7 +82,6 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   private void handleMessage(SocketMessage message) {
-    messageCount++;
     switch (message.kind()) {
       case PING -> {
         reportWaits();
@@ -241,13 +233,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
-  public boolean hasOpenRequest() {
-    return !exchanges.isEmpty();
-  }
-
-  @Override
-  public long getMessageCount() {
-    return messageCount;
+  public int getPartialInputBytes() {
+    return decoder.getPartialInputBytes();
   }
 
   @Override

@@ -16,7 +16,9 @@ final class IncompleteHeadsTest {
   private static final String LARGE_HEAD =
       "GET / HTTP/1.1\r\nAuthorization: Bearer " + "t".repeat(7_000);
 
-  private final IncompleteHeads heads = new IncompleteHeads(new HeadBudget(4L * LIMIT_BYTES));
+  private final HeadBudget budget = new HeadBudget(4L * LIMIT_BYTES);
+  private final IncompleteHeads anonymousInput = new IncompleteHeads(budget.anonymousInput);
+  private final IncompleteHeads authorizedInput = new IncompleteHeads(budget.authorizedInput);
   private final List<EmbeddedChannel> channels = new ArrayList<>();
 
   @AfterEach
@@ -51,7 +53,11 @@ final class IncompleteHeadsTest {
   }
 
   private EmbeddedChannel connect(String text) {
-    var channel = new EmbeddedChannel(new RequestDecoder(() -> {}, heads));
+    var decoder = new RequestDecoder(() -> {});
+    var meter =
+        new PartialInputMeter(
+            anonymousInput, authorizedInput, /* usesTls= */ false, decoder::getPartialInputBytes);
+    var channel = new EmbeddedChannel(meter, decoder);
     channels.add(channel);
     sendText(channel, text);
     return channel;
