@@ -43,6 +43,7 @@ public final class FrameFile {
   private final ByteWriter pending = new ByteWriter(4096);
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable WriteListener writeListener;
+  private @Nullable Runnable closeCallback;
   private boolean replacing;
   private boolean writing;
   private long updateCount;
@@ -165,6 +166,15 @@ public final class FrameFile {
     }
   }
 
+  /**
+   * Runs {@code onClosed} once every update is durable, or a write has found the disk full. The
+   * remaining updates are then lost as in a crash, and the tasks that wait for them never run.
+   */
+  public void close(Runnable onClosed) {
+    closeCallback = onClosed;
+    runWhenDurable(onClosed);
+  }
+
   private void startWrite() {
     if (writing || isDurable()) {
       return;
@@ -195,6 +205,9 @@ public final class FrameFile {
     if (failureHandler != null) {
       writing = false;
       failureHandler.accept(cause);
+    } else if (Disk.isOutOfSpace(cause) && closeCallback != null) {
+      LOGGER.warn("Closing file={} without its unsynced updates: {}", name, cause.getMessage());
+      closeCallback.run();
     } else if (Disk.isOutOfSpace(cause)) {
       LOGGER.warn("A write of file={} waits for disk space: {}", name, cause.getMessage());
       loop.schedule(RETRY_DELAY_NANOS, retry);

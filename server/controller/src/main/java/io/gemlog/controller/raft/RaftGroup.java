@@ -97,7 +97,7 @@ public final class RaftGroup {
   public void stop(Runnable onStopped) {
     stopped = true;
     stopReplica();
-    store.getFile().runWhenDurable(onStopped);
+    store.getFile().close(onStopped);
   }
 
   /** Returns a number that rises with every election, across generations, or 0 on a non-leader. */
