@@ -51,7 +51,7 @@ final class LogLimits {
    */
   static @Nullable String findExhaustedCapacity(
       Storage storage,
-      PrefixReserve reserve,
+      IndexReserves reserve,
       Primary primary,
       LogChange.Append append,
       LogState before,
@@ -75,12 +75,12 @@ final class LogLimits {
       return null;
     }
     long bytes = PrefixReserve.estimateBytes(append.applyTo(before));
-    if (!reserve.hasCapacity(append.name(), bytes)
+    if (!reserve.hasCapacity(primary.getConfiguration(), append.name(), bytes)
         || describeFullIndex(storage, primary, IndexSpace.OVERFULL) != null) {
       return "no capacity for log=%s: %s".formatted(append.name().getOwner(), fullIndex);
     }
     if (applies) {
-      reserve.addBytes(append.name(), bytes);
+      reserve.addBytes(primary.getConfiguration(), append.name(), bytes);
     }
     return null;
   }

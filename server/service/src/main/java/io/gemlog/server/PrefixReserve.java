@@ -5,15 +5,13 @@ import io.gemlog.protocol.LogName;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogState;
 import io.gemlog.protocol.PropertySummary;
-import io.gemlog.protocol.cluster.IndexSpace;
-import io.gemlog.protocol.cluster.ShardConfiguration;
 import io.gemlog.storage.ShardStorage;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * What the primaries of a server may still add to full log indexes. A prefix of one segment gets no
- * more of it than stays free, and a deeper one half as much for each further segment. The tenant
+ * What the primaries of a server may still add to one full log index. A prefix of one segment gets
+ * no more of it than stays free, and a deeper one half as much for each further segment. The tenant
  * that has filled the index thus leaves room to the others. Owned by the loop. See
  * journal/tenant-filled-the-log-index.md.
  */
@@ -28,10 +26,8 @@ final class PrefixReserve {
       new Long2LongHashMap(/* missingValue= */ 0);
   private long usedBytes;
 
-  PrefixReserve(long indexBytes) {
-    // A server also stores the logs of other primaries.
-    capacityBytes =
-        indexBytes / IndexSpace.PREFIX_RESERVE_DIVISOR / ShardConfiguration.REPLICATION_FACTOR;
+  PrefixReserve(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
   }
 
   /** Returns the most that a log in {@code state} takes of an index. */
@@ -59,15 +55,6 @@ final class PrefixReserve {
     usedBytes += bytes;
     for (long hash : computePrefixHashes(name)) {
       usedBytesByPrefixHash.put(hash, usedBytesByPrefixHash.get(hash) + bytes);
-    }
-  }
-
-  /** Must follow once no index is full. */
-  void clear() {
-    if (usedBytes > 0) {
-      usedBytes = 0;
-      usedBytesByPrefixHash.clear();
-      usedBytesByPrefixHash.compact();
     }
   }
 

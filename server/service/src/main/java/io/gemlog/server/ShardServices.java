@@ -64,7 +64,7 @@ final class ShardServices implements PrimaryListener.Factory {
     this.listings = new ListingQueue(loop);
     this.appendDispatcher = new AppendDispatcher(loop);
     this.tenants = new TenantService(loop, view, controllers);
-    this.admission = new WriteAdmission(node, storage, metrics, servicesByShard::size);
+    this.admission = new WriteAdmission(node, storage, view, metrics, servicesByShard::size);
   }
 
   @Nullable ShardService findService(int shard) {

@@ -2,6 +2,7 @@ package io.gemlog.server;
 
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogState;
+import io.gemlog.protocol.cluster.ClusterView;
 import io.gemlog.protocol.cluster.Metric;
 import io.gemlog.protocol.message.ClientMessage.Write;
 import io.gemlog.protocol.shard.LogChange;
@@ -64,7 +65,7 @@ final class WriteAdmission {
   final SlotDeletePacer slotDeletePacer;
   private final EventLoop loop;
   private final Storage storage;
-  private final PrefixReserve prefixReserve;
+  private final IndexReserves indexReserves;
   private final ServerMetrics metrics;
   private final IntSupplier shardCount;
   private final int windowBytes;
@@ -84,11 +85,16 @@ final class WriteAdmission {
   private int smallWriterCount;
 
   /** {@code shardCount} returns the number of shards of which the server is the primary. */
-  WriteAdmission(NodeContext node, Storage storage, ServerMetrics metrics, IntSupplier shardCount) {
+  WriteAdmission(
+      NodeContext node,
+      Storage storage,
+      ClusterView view,
+      ServerMetrics metrics,
+      IntSupplier shardCount) {
     Settings settings = node.settings();
     this.loop = node.loop();
     this.storage = storage;
-    this.prefixReserve = new PrefixReserve(storage.getIndexMemory().getLimitBytes());
+    this.indexReserves = new IndexReserves(view, storage.getIndexMemory().getLimitBytes());
     this.metrics = metrics;
     this.shardCount = shardCount;
     this.windowBytes =
@@ -217,7 +223,7 @@ final class WriteAdmission {
   @Nullable String findExhaustedCapacity(
       Primary primary, LogChange.Append append, LogState before, boolean applies) {
     return LogLimits.findExhaustedCapacity(
-        storage, prefixReserve, primary, append, before, applies);
+        storage, indexReserves, primary, append, before, applies);
   }
 
   boolean fitsShare(long shardBytes) {

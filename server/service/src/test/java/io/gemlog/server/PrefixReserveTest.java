@@ -12,7 +12,7 @@ final class PrefixReserveTest {
   private static final int LOG_BYTES = 64;
   private static final int LOG_CAPACITY = 1_000;
 
-  private final PrefixReserve reserve = new PrefixReserve(48L * LOG_CAPACITY * LOG_BYTES);
+  private final PrefixReserve reserve = new PrefixReserve(LOG_CAPACITY * LOG_BYTES);
 
   @ParameterizedTest
   @CsvSource({"large/, small/, 250", "t/large/, t/small/, 160", "a/b/large/, a/b/small/, 130"})
@@ -29,9 +29,10 @@ final class PrefixReserveTest {
   void manyPrefixesStayWithinTheCapacity() {
     assertThat(createLogs(index -> index + "/log")).isBetween(LOG_CAPACITY - 1, LOG_CAPACITY);
     assertThat(createLogs(index -> "late/" + index)).isZero();
+  }
 
-    reserve.clear();
-
+  @Test
+  void firstPrefixGetsHalf() {
     assertThat(createLogs(index -> "late/" + index)).isEqualTo(LOG_CAPACITY / 2);
   }
 
