@@ -84,6 +84,14 @@ final class WriteExecutor {
     }
   }
 
+  /** Returns whether a full disk keeps {@code write} from getting a record now. */
+  boolean lacksDiskSpace(Write write) {
+    return primary.getFullDisks().findRefusal(write, primary.getConfiguration()) != null
+        && (write.writeId() == null || write.writeId().role() != WriteId.Role.RESOLUTION)
+        && tail.isReady(write)
+        && limits.findUnconditionalRefusal(write) != null;
+  }
+
   /** Decides the held writes that {@code applied} has made due, and then those after them. */
   private void releaseSuccessors(Write applied) {
     for (Write last = applied; last != null; ) {

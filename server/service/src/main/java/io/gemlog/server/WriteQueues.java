@@ -67,7 +67,7 @@ final class WriteQueues extends FairTask {
     int bytes = WriteAdmission.estimateBytes(write);
     boolean waits =
         (!queuesByClient.isEmpty() && queuesByClient.containsKey(session.getClientId()))
-            || findDelay(session, bytes, /* addedBytes= */ bytes) != null
+            || findDelay(session, write, bytes, /* addedBytes= */ bytes) != null
             || needsLoad(write);
     String overload = admission.findOverload(session.getWriteUsage(), bytes, waits);
     if (overload != null) {
@@ -89,12 +89,16 @@ final class WriteQueues extends FairTask {
   /**
    * Returns why a write of {@code bytes} must wait, or null if it can be executed or refused now.
    */
-  private @Nullable String findDelay(ClientSession session, int bytes, int addedBytes) {
+  private @Nullable String findDelay(
+      ClientSession session, Write write, int bytes, int addedBytes) {
     WriteExecutor current = executor.get();
     if (current == null || primary.findAppendDelay() != null) {
       return primary.isTakingOver() ? "the new primary has not yet committed a record" : null;
     }
-    return admission.findDelay(current.getResponses(), session.getWriteUsage(), bytes, addedBytes);
+    String delay =
+        admission.findDelay(current.getResponses(), session.getWriteUsage(), bytes, addedBytes);
+    // On a full disk, the flushes that would free the memory may never end.
+    return delay != null && current.lacksDiskSpace(write) ? null : delay;
   }
 
   private boolean needsLoad(Write write) {
@@ -225,7 +229,7 @@ final class WriteQueues extends FairTask {
 
     private @Nullable String findFirstDelay() {
       WaitingWrite first = writes.getFirst();
-      return findDelay(first.session(), first.bytes(), /* addedBytes= */ 0);
+      return findDelay(first.session(), first.write(), first.bytes(), /* addedBytes= */ 0);
     }
 
     private void startLoad(Write write) {

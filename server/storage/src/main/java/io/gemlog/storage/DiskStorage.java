@@ -330,7 +330,7 @@ public final class DiskStorage implements Storage {
 
   @Override
   public long getStallNanos() {
-    // Without inodes or quota, a disk refuses writes and never counts as full.
+    // No delete frees inodes or quota for certain, so such a server leaves like a stalled one.
     long spaceWaitNanos = space.getSpace().isFull() ? 0 : store.getSpaceWaitNanos();
     return Math.max(spaceWaitNanos, Math.max(wal.getStallNanos(), store.workers.getStallNanos()));
   }
@@ -367,12 +367,14 @@ public final class DiskStorage implements Storage {
 
   @Override
   public DiskSpace getDiskSpace() {
-    return space.getSpace();
+    // Without inodes or quota, a disk refuses writes and still reports free bytes.
+    boolean refusesWrites = store.getSpaceWaitNanos() > 0 || wal.getSpaceWaitNanos() > 0;
+    return refusesWrites && !space.getSpace().isFull() ? DiskSpace.FULL : space.getSpace();
   }
 
   @Override
   public long getDiskHeadroomBytes() {
-    return space.getHeadroomBytes();
+    return getDiskSpace().isFull() ? 0 : space.getHeadroomBytes();
   }
 
   @Override

@@ -26,8 +26,9 @@ final class ProcessDisk implements Disk {
   }
 
   @Override
-  public DiskFile openFile(String name) {
+  public DiskFile openFile(String name) throws IOException {
     if (!disk.hasFile(prefix + name)) {
+      disk.checkInodes();
       beginChange();
     }
     return new OpenFile(disk.openFile(prefix + name));

@@ -64,6 +64,7 @@ public final class SimulatedDisk {
   private final Map<String, BootMarker> bootMarkersByPrefix = new HashMap<>();
   private long stalledUntilNanos;
   private boolean allReadsFailing;
+  private boolean inodesExhausted;
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private @Nullable SyncFailure nextSyncFailure;
   private @Nullable Runnable scheduledFault;
@@ -97,6 +98,17 @@ public final class SimulatedDisk {
   /** Makes writes fail that would grow the files beyond {@code bytes} in total. */
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** Makes the creation of a file fail, although the disk reports free bytes. */
+  public void setInodesExhausted(boolean exhausted) {
+    inodesExhausted = exhausted;
+  }
+
+  void checkInodes() throws IOException {
+    if (inodesExhausted) {
+      throw new InjectedIOException("No space left on device (simulated)");
+    }
   }
 
   public long getUsedBytes() {

@@ -155,7 +155,7 @@ public final class FullDisks {
         requestId,
         mayLeave ? RefusalCode.UNAVAILABLE : RefusalCode.STORAGE_FULL,
         0,
-        "the disk of %s is full down to disk-reserve: delete or trim logs, or add space"
+        "the disk of %s is full down to disk-reserve, or lacks inodes or quota: delete or trim logs, or add space"
             .formatted(ServerInfo.formatId(fullMember.serverId())));
   }
 

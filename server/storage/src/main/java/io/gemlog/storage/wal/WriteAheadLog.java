@@ -34,6 +34,7 @@ public final class WriteAheadLog {
   private long writeStartNanos;
   private long syncLatencyNanos;
   private boolean closing;
+  private boolean outOfSpace;
 
   /** Continues from a durable checkpoint with {@code image}. */
   public WriteAheadLog(
@@ -71,6 +72,11 @@ public final class WriteAheadLog {
     return isWriting() ? loop.getNanoTime() - writeStartNanos : 0;
   }
 
+  /** Returns for how long the current batch has waited for space, or 0 if that is still normal. */
+  public long getSpaceWaitNanos() {
+    return outOfSpace ? workers.computeStallNanos(writeStartNanos) : 0;
+  }
+
   public long getSyncLatencyNanos() {
     return syncLatencyNanos;
   }
@@ -103,7 +109,8 @@ public final class WriteAheadLog {
         "writing the write-ahead log",
         () -> writeAndSync(batch, position, location, waitsForSpace),
         latencyNanos -> {
-          if (latencyNanos == OUT_OF_SPACE) {
+          outOfSpace = latencyNanos == OUT_OF_SPACE;
+          if (outOfSpace) {
             workers.scheduleRetry(() -> submitWrite(location, onDurable));
           } else {
             completeBatch(latencyNanos);

@@ -70,6 +70,44 @@ public final class FullDiskScenarioTest {
     }
 
     @Test
+    void clusterWithoutInodesRefusesAppendsAsFull() {
+      var processes =
+          cluster.getServers().stream().map(node -> node.getMachine().getProcess()).toList();
+      cluster.getServers().forEach(server -> server.getDisk().setInodesExhausted(true));
+      for (int count = 0; count < 40; count++) {
+        var _ = client.append(BULK_LOG, Incompressible.createBytes(count, ENTRY_BYTES));
+      }
+      runFor(ofSeconds(10));
+
+      assertThat(awaitRejection(connectToPrimary().client()).getReason())
+          .isEqualTo(RejectedException.Reason.STORAGE_FULL);
+
+      cluster.getServers().forEach(server -> server.getDisk().setInodesExhausted(false));
+      runFor(ofSeconds(5));
+      waitForMembers(primary, backup1, backup2);
+      assertThat(append("b").copyCount()).isEqualTo(3);
+      assertThat(processes).allMatch(process -> process.getFailure() == null);
+    }
+
+    @Test
+    void controllerWithAFullDiskStopsAtOnce() {
+      ClusterNode controller = findController(ControllerRole.FOLLOWER);
+      SimulatedProcess process = controller.getMachine().getProcess();
+      controller.getDisk().setCapacityBytes(0);
+      removeBackup2();
+
+      controller.setDowntime(ofSeconds(3));
+      controller.getMachine().stopNode();
+      runFor(ofSeconds(2));
+
+      assertThat(process.isRunning()).isFalse();
+      assertThat(process.getFailure()).isNull();
+      controller.getDisk().setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+      recoverCluster();
+      assertEntries("a");
+    }
+
+    @Test
     void fullBackupRefusesAppendsUntilATrim() {
       fillDisks(backup2);
 
