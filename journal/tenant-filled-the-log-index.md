@@ -18,7 +18,7 @@
 
 - The reserve gives the operator time, and is no quota. After one tenant has filled an index of 150,000 logs, the next can create about 780 for each server, and fewer with a content type or a TTL, which are charged at their most.
 - The counts are in memory, so each restart gives the large tenant another share.
-- In a large cluster, a tenant that chooses names whose shards share one server can spend that server's reserve through many primaries.
+- In a large cluster, a tenant that chooses names whose shards share one server could spend that server's reserve through many primaries. [That is fixed](chosen-names-spent-the-index-reserve.md).
 - A prefix without a final `/` lets its tenant make many first segments.
 - The tenant that fills the index now gets up to a 32nd more before its refusal. `IndexCapacityScenarioTest.deleteSucceedsBehindManyRefusedCreations` had assumed that the first refusal is final on every primary, and now uses up that share first.
 - Below the capacity, a write costs one more test of an empty map.
