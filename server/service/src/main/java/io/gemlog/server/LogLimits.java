@@ -1,5 +1,6 @@
 package io.gemlog.server;
 
+import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogProperties;
 import io.gemlog.protocol.LogStart;
@@ -13,10 +14,17 @@ import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.replication.Primary;
 import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.storage.Storage;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The limits that depend on the state of a log, and that a primary therefore enforces. */
 final class LogLimits {
+  private static final List<String> CLIENT_SUMMARY_KEYS =
+      Stream.concat(
+              LifecycleProperties.KEYS.stream(),
+              Stream.of(PropertySummary.MEDIA_TYPE, PropertySummary.MEDIA_TYPE_PARAMETERS))
+          .toList();
 
   private LogLimits() {}
 
@@ -64,7 +72,7 @@ final class LogLimits {
         && (before.exists() || primary.getStorage().getLogSequence(append.name()) > 0)) {
       boolean setsSummary =
           !LogProperties.EMPTY.matches(
-              append.propertyUpdates().selectKeys(PropertySummary.STORED_KEYS));
+              append.propertyUpdates().selectKeys(PropertySummary.STORED_KEYS)) || mayCreateSummaryByRemoval(append, before);
       // A deleted name may have left the heap.
       fullIndex =
           setsSummary || !before.exists()
@@ -83,6 +91,19 @@ final class LogLimits {
       reserve.addBytes(primary.getConfiguration(), append.name(), bytes);
     }
     return null;
+  }
+
+  /**
+   * What remains of a shared summary may be a new one. The end of a timer frees more, and the keys
+   * of forks must be removable, since a delete may need that.
+   */
+  private static boolean mayCreateSummaryByRemoval(LogChange.Append append, LogState before) {
+    if (before.properties().matches(append.propertyUpdates().selectKeys(CLIENT_SUMMARY_KEYS))) {
+      return false;
+    }
+    LogState after = append.applyTo(before);
+    return after.properties().selectKeys(PropertySummary.STORED_KEYS).getKeyCount() > 0
+        && LifecycleProperties.needsTimer(after) == LifecycleProperties.needsTimer(before);
   }
 
   /** Describes a server whose index has no more room than {@code space}, or returns null. */

@@ -13,46 +13,51 @@ import java.util.TreeMap;
 
 /**
  * One instance of each distinct {@link PropertySummary} in a {@link LogIndex}, so that logs with
- * the same content type cost no object each. Owned by one thread.
+ * the same content type cost no object each. A partial summary shares the values and the charge of
+ * the complete one, since no limit refuses a log's first other property. Owned by one thread.
  */
 final class SharedSummaries {
   private static final int ENTRY_BYTES = 64;
 
   private static final class Usage {
     final LogProperties summary;
+    final LogProperties partialSummary;
     final boolean expiring;
     final long ttlSeconds;
     int logCount;
 
     Usage(LogProperties summary) {
-      this.summary = summary;
+      this.summary = PropertySummary.withPartialFlag(summary, false);
+      partialSummary = PropertySummary.withPartialFlag(summary, true);
       LogState state = LogState.NEVER_WRITTEN.withProperties(summary);
       expiring = LifecycleProperties.needsTimer(state);
       ttlSeconds = LifecycleProperties.getNumber(state, LifecycleProperties.TTL_SECONDS);
     }
   }
 
+  /** By the partial summary. */
   private final Map<LogProperties, Usage> usages = new TreeMap<>(PropertySummary.ORDER);
+
   private final NavigableMap<Long, Integer> summaryCountsByTtl = new TreeMap<>();
   private long heapBytes;
   private int expiringLogCount;
 
   /** Counts another log with {@code summary}, and returns the shared instance. */
   LogProperties acquireSummary(LogProperties summary) {
-    Usage usage = usages.computeIfAbsent(summary, Usage::new);
+    Usage usage = usages.computeIfAbsent(PropertySummary.withPartialFlag(summary, true), Usage::new);
     expiringLogCount += usage.expiring ? 1 : 0;
     if (usage.logCount++ == 0) {
       countTtl(usage.ttlSeconds, 1);
       heapBytes += ENTRY_BYTES + summary.estimateHeapBytes();
     }
-    return usage.summary;
+    return PropertySummary.isPartial(summary) ? usage.partialSummary : usage.summary;
   }
 
   void releaseSummary(LogProperties summary) {
-    Usage usage = requireNonNull(usages.get(summary));
+    Usage usage = requireNonNull(usages.get(PropertySummary.withPartialFlag(summary, true)));
     expiringLogCount -= usage.expiring ? 1 : 0;
     if (--usage.logCount == 0) {
-      usages.remove(summary);
+      usages.remove(usage.partialSummary);
       countTtl(usage.ttlSeconds, -1);
       heapBytes -= ENTRY_BYTES + summary.estimateHeapBytes();
     }

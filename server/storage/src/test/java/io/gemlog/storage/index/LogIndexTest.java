@@ -13,6 +13,9 @@ import io.gemlog.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import io.gemlog.protocol.PropertySummary;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,32 @@ class LogIndexTest {
         0);
 
     assertThat(index.estimateHeapBytes()).isEqualTo(heapBytes);
+  }
+
+  @Test
+  void firstOtherPropertyOfALogThatSharesItsSummaryIsNotCharged() {
+    LogIndex index = new LogIndex();
+    var complete = LogProperties.of(Map.of(PropertySummary.MEDIA_TYPE, "text/plain"));
+    var partial = PropertySummary.withPartialFlag(complete, true);
+    BiConsumer<Integer, LogProperties> putSummary =
+        (number, summary) -> {
+          var fingerprint = computeFingerprint(number);
+          index.putState(
+              index.prepareSlot(fingerprint), fingerprint, 1, new LogState(true, 1, 2, summary), 0);
+        };
+    putSummary.accept(1, complete);
+    putSummary.accept(2, complete);
+    long heapBytes = index.estimateHeapBytes();
+
+    putSummary.accept(1, partial);
+
+    assertThat(index.estimateHeapBytes()).isEqualTo(heapBytes);
+    assertThat(Stream.of(1, 2).map(number -> index.getState(index.findSlot(computeFingerprint(number)))))
+        .extracting(LogState::properties)
+        .containsExactly(partial, complete);
+    index.removeLog(computeFingerprint(2));
+    index.removeLog(computeFingerprint(1));
+    assertThat(index.estimateHeapBytes()).isZero();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.LifecycleProperties;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.PropertySummary;
 import io.gemlog.protocol.WriteCondition;
 import io.gemlog.runtime.Settings;
 import io.gemlog.storage.StorageSettings;
@@ -46,6 +47,20 @@ final class SharedLogIndexScenarioTest extends ShardScenario {
     assertThat(creation).isCompleted();
     assertThatThrownBy(() -> awaitResult(client.append("large/more", encode("a"))))
         .hasCauseInstanceOf(RejectedException.class);
+  }
+
+  @Test
+  void removalThatLeavesANewSummaryIsLimitedToo() {
+    var values = Map.of(PropertySummary.MEDIA_TYPE, "a/b", PropertySummary.MEDIA_TYPE_PARAMETERS, "c=d");
+    awaitResult(client.appendBatchIf("large/0", WriteCondition.NONE, List.of(), LogProperties.of(values)));
+    expiriesOfTheLargeTenantLeaveTheReserve();
+    var removal = LogProperties.of(Map.of(PropertySummary.MEDIA_TYPE_PARAMETERS, ""));
+    var ttlRemoval = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, ""));
+
+    assertFails(
+        client.appendBatchIf("large/0", WriteCondition.NONE, List.of(), removal),
+        RejectedException.class);
+    awaitResult(client.appendBatchIf("large/0", WriteCondition.NONE, List.of(), ttlRemoval));
   }
 
   @Test
