@@ -21,3 +21,13 @@ The start is now a column of one byte for each slot, allocated when a shard firs
 | An uncharged second instance for each summary | The heap would still have grown without a bound |
 
 **Test:** `LogIndexTest.trimOfALogThatSharesItsSummaryIsNotCharged`, which was an expected failure.
+
+## A log's first other property
+
+An independent tester of limits (a model) found a third way. A summary says whether its log has further properties, so a producer's first append moved a log to a second summary. With 200 content types, that took a full index to 133%, another tenant's first log got 507, and 7 of 120 shards did not regain a replaced disk.
+
+Both forms now share their values and one charge. The second object takes 24 uncharged bytes for each summary, whatever clients do. A bit in the column of the starts would have cost an allocation on each request to a log with a producer.
+
+By reading, the removal of a key could create a summary too, and was never refused. It now has the limit of an update that sets one, unless it ends the log's timer or leaves no summary. The keys of forks stay removable, since deletes need that.
+
+**Tests:** `LogIndexTest.firstOtherPropertyOfALogThatSharesItsSummaryIsNotCharged` and `SharedLogIndexScenarioTest.removalThatLeavesANewSummaryIsLimitedToo`.

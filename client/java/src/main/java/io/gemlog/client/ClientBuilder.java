@@ -29,6 +29,7 @@ public final class ClientBuilder {
   private int subscriptionBufferBytes = 256 << 10;
   private boolean chainConditionalWrites = true;
   private boolean ordersMultiStepCalls = true;
+  private boolean isGateway;
   private boolean storesEntryNumbers = true;
   private @Nullable LongConsumer rulesIndexListener;
 
@@ -143,6 +144,15 @@ public final class ClientBuilder {
   }
 
   /**
+   * For a server's HTTP gateway, which nodes admit beyond {@code max-client-connections}. They
+   * ignore this from a client with a token.
+   */
+  public ClientBuilder markAsGateway() {
+    isGateway = true;
+    return this;
+  }
+
+  /**
    * For a gateway with a node's certificate, on its own loop: {@code listener} gets the index of a
    * view with new revocations, before any result that is later than their completion.
    */
@@ -203,6 +213,7 @@ public final class ClientBuilder {
         subscriptionBufferBytes,
         chainConditionalWrites,
         ordersMultiStepCalls,
+        isGateway,
         shedsLoad);
   }
 

@@ -20,4 +20,5 @@ record ClientOptions(
     int subscriptionBufferBytes,
     boolean chainConditionalWrites,
     boolean ordersMultiStepCalls,
+    boolean isGateway,
     boolean shedsLoad) {}

@@ -39,6 +39,8 @@ final class ConnectionPool {
   private String clusterId;
 
   /** Drawn on the loop, at the first connection. */
+  private final long incarnation;
+
   private long clientId;
 
   ConnectionPool(
@@ -48,6 +50,7 @@ final class ConnectionPool {
       ClusterView view,
       ServerConnection.Listener listener) {
     this.loop = loop;
+    this.incarnation = options.isGateway() ? Hello.GATEWAY_INCARNATION : 0;
     this.network = network;
     this.listener = listener;
     this.view = view;
@@ -106,7 +109,7 @@ final class ConnectionPool {
         clusterId,
         Role.CLIENT,
         clientId,
-        0,
+        incarnation,
         loop.getClockMillis(),
         tokens.getToken());
   }

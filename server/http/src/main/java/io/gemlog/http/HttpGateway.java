@@ -122,6 +122,7 @@ public final class HttpGateway {
         .maxPendingRequests(HttpSettings.getMaxPendingRequests(settings))
         .chainConditionalWrites(false)
         .ordersMultiStepCalls(false)
+        .markAsGateway()
         .maxResultBytes(MAX_LISTING_BYTES);
   }
 }

@@ -72,7 +72,8 @@ final class LogLimits {
         && (before.exists() || primary.getStorage().getLogSequence(append.name()) > 0)) {
       boolean setsSummary =
           !LogProperties.EMPTY.matches(
-              append.propertyUpdates().selectKeys(PropertySummary.STORED_KEYS)) || mayCreateSummaryByRemoval(append, before);
+                  append.propertyUpdates().selectKeys(PropertySummary.STORED_KEYS))
+              || mayCreateSummaryByRemoval(append, before);
       // A deleted name may have left the heap.
       fullIndex =
           setsSummary || !before.exists()

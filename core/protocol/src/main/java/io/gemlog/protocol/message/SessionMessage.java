@@ -32,7 +32,7 @@ public sealed interface SessionMessage extends Message {
    * @param clusterId empty from a client that accepts any cluster
    * @param id the node's id, or the client's random id
    * @param incarnation a server's incarnation; in a controller's response to a server, an id of its
-   *     process; otherwise 0
+   *     process; from a server's HTTP gateway, {@link #GATEWAY_INCARNATION}; otherwise 0
    * @param clockMillis the sender's clock, in Unix milliseconds
    * @param token a client's access token, a node's bootstrap id, or empty
    * @param history present in a registered server's response to a client
@@ -47,6 +47,7 @@ public sealed interface SessionMessage extends Message {
       String token,
       @Nullable ServerHistory history)
       implements SessionMessage {
+    public static final long GATEWAY_INCARNATION = 1;
 
     public Hello(
         int protocolVersion,
@@ -78,6 +79,10 @@ public sealed interface SessionMessage extends Message {
       String text = bootstrapId <= 0 ? "" : Long.toHexString(bootstrapId);
       return new Hello(
           protocolVersion, clusterId, role, id, incarnation, clockMillis, text, history);
+    }
+
+    public boolean isFromGateway() {
+      return role == Role.CLIENT && incarnation == GATEWAY_INCARNATION;
     }
 
     public boolean hasBootstrapId() {

@@ -180,7 +180,7 @@ final class AcceptedConnection implements ConnectionHandler, NettyConnection.Obs
     boolean isClient = hello.role() == Role.CLIENT;
     if (!isClient) {
       stopWatching();
-    } else if (!owner.admitClient(this)) {
+    } else if (!owner.admitClient(this, hello.isFromGateway())) {
       return;
     }
     client = isClient;

@@ -34,6 +34,7 @@ final class AcceptedConnections {
   private static final Logger LOGGER = LoggerFactory.getLogger(AcceptedConnections.class);
   private static final int MAX_UNIDENTIFIED_CONNECTIONS = 1024;
   private static final int EVICTION_TICKS = 3;
+  private static final int MIN_GATEWAY_RESERVE = 256;
 
   /** The limit on unidentified connections covers a TLS handshake and a Hello up to this size. */
   private static final int MAX_UNCHARGED_HANDSHAKE_BYTES = 8 << 10;
@@ -132,9 +133,9 @@ final class AcceptedConnections {
   }
 
   /** Counts {@code connection} as a client, or disconnects it and returns false. */
-  boolean admitClient(AcceptedConnection connection) {
+  boolean admitClient(AcceptedConnection connection, boolean isGateway) {
     int limit = limitCount(DescriptorShare.CLIENTS, maxClientCount);
-    if (clients.size() >= limit) {
+    if (clients.size() >= limit + (isGateway ? computeGatewayReserve(limit) : 0)) {
       connection.disconnect(
           RefusalCode.OVERLOADED, "the node has reached max-client-connections=" + limit);
       return false;
@@ -145,6 +146,17 @@ final class AcceptedConnections {
       DescriptorShare.CLIENTS.addConnections(1);
     }
     return true;
+  }
+
+  /**
+   * Returns how many connections beyond {@code limit} only gateways may use, since a server's whole
+   * HTTP API depends on them. They take at most a 32nd of the descriptors beyond the clients'
+   * share.
+   */
+  private long computeGatewayReserve(int limit) {
+    int descriptorLimit = limitCount(DescriptorShare.CLIENTS, Integer.MAX_VALUE);
+    return Math.min(
+        Math.max(limit, MIN_GATEWAY_RESERVE), descriptorLimit - limit + descriptorLimit / 8 + 1L);
   }
 
   /** Ends the limits on a connection that has closed or belongs to a node. */

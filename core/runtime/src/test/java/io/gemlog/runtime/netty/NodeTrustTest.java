@@ -155,6 +155,40 @@ final class NodeTrustTest {
   }
 
   @Test
+  void gatewayPassesTheClientLimitButATokenCannotClaimToBeOne() throws Exception {
+    openAdmittedConnection(Role.CLIENT);
+    String token =
+        acceptor
+            .credentials
+            .getTokenKeys()
+            .signToken(new AccessToken("ada", List.of(Operation.ADMIN), List.of(), expiry));
+    ClientTls tls = ClientTls.readFrom(connector.caFile);
+    RecordingHandler impostor = new RecordingHandler();
+    NettyRuntime runtime = connector.fixture.runtime;
+
+    connector.fixture.runOnLoop(
+        () -> {
+          runtime.connect(address, tls, impostor).send(createGatewayHello(token));
+          runtime.connect(address, new RecordingHandler()).send(createGatewayHello(""));
+        });
+
+    assertThat(takeNext(inbound.messages)).isEqualTo(createGatewayHello(""));
+    assertThat(((Refusal) takeNext(impostor.messages)).message())
+        .contains("max-client-connections=1");
+  }
+
+  private static Hello createGatewayHello(String token) {
+    return new Hello(
+        SessionMessage.PROTOCOL_VERSION,
+        CLUSTER_ID,
+        Role.CLIENT,
+        1,
+        Hello.GATEWAY_INCARNATION,
+        0,
+        token);
+  }
+
+  @Test
   void nodeThatMayLackARevocationServesOnlyStatistics() throws Exception {
     acceptor.credentials.setRuleSource(() -> TenantRules.EMPTY, () -> true);
     String token =

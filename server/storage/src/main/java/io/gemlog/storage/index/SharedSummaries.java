@@ -44,7 +44,8 @@ final class SharedSummaries {
 
   /** Counts another log with {@code summary}, and returns the shared instance. */
   LogProperties acquireSummary(LogProperties summary) {
-    Usage usage = usages.computeIfAbsent(PropertySummary.withPartialFlag(summary, true), Usage::new);
+    Usage usage =
+        usages.computeIfAbsent(PropertySummary.withPartialFlag(summary, true), Usage::new);
     expiringLogCount += usage.expiring ? 1 : 0;
     if (usage.logCount++ == 0) {
       countTtl(usage.ttlSeconds, 1);

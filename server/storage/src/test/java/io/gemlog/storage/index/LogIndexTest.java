@@ -14,9 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
-import io.gemlog.protocol.PropertySummary;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,7 +90,9 @@ class LogIndexTest {
     putSummary.accept(1, partial);
 
     assertThat(index.estimateHeapBytes()).isEqualTo(heapBytes);
-    assertThat(Stream.of(1, 2).map(number -> index.getState(index.findSlot(computeFingerprint(number)))))
+    assertThat(
+            Stream.of(1, 2)
+                .map(number -> index.getState(index.findSlot(computeFingerprint(number)))))
         .extracting(LogState::properties)
         .containsExactly(partial, complete);
     index.removeLog(computeFingerprint(2));

@@ -51,8 +51,10 @@ final class SharedLogIndexScenarioTest extends ShardScenario {
 
   @Test
   void removalThatLeavesANewSummaryIsLimitedToo() {
-    var values = Map.of(PropertySummary.MEDIA_TYPE, "a/b", PropertySummary.MEDIA_TYPE_PARAMETERS, "c=d");
-    awaitResult(client.appendBatchIf("large/0", WriteCondition.NONE, List.of(), LogProperties.of(values)));
+    var values =
+        Map.of(PropertySummary.MEDIA_TYPE, "a/b", PropertySummary.MEDIA_TYPE_PARAMETERS, "c=d");
+    awaitResult(
+        client.appendBatchIf("large/0", WriteCondition.NONE, List.of(), LogProperties.of(values)));
     expiriesOfTheLargeTenantLeaveTheReserve();
     var removal = LogProperties.of(Map.of(PropertySummary.MEDIA_TYPE_PARAMETERS, ""));
     var ttlRemoval = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, ""));
