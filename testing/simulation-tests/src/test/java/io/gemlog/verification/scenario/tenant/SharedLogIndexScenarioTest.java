@@ -55,7 +55,7 @@ final class SharedLogIndexScenarioTest extends ShardScenario {
         Map.of(PropertySummary.MEDIA_TYPE, "a/b", PropertySummary.MEDIA_TYPE_PARAMETERS, "c=d");
     awaitResult(
         client.appendBatchIf("large/0", WriteCondition.NONE, List.of(), LogProperties.of(values)));
-    expiriesOfTheLargeTenantLeaveTheReserve();
+    setExpiriesUntilRefused();
     var removal = LogProperties.of(Map.of(PropertySummary.MEDIA_TYPE_PARAMETERS, ""));
     var ttlRemoval = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, ""));
 
@@ -67,6 +67,12 @@ final class SharedLogIndexScenarioTest extends ShardScenario {
 
   @Test
   void expiriesOfTheLargeTenantLeaveTheReserve() {
+    setExpiriesUntilRefused();
+
+    assertThat(awaitResult(client.append("small/1", encode("a"))).lastEntryNumber()).isOne();
+  }
+
+  private void setExpiriesUntilRefused() {
     var ttl = LogProperties.of(Map.of(LifecycleProperties.TTL_SECONDS, "1000"));
     assertThatThrownBy(
             () -> {
@@ -76,7 +82,5 @@ final class SharedLogIndexScenarioTest extends ShardScenario {
               }
             })
         .hasCauseInstanceOf(RejectedException.class);
-
-    assertThat(awaitResult(client.append("small/1", encode("a"))).lastEntryNumber()).isOne();
   }
 }
