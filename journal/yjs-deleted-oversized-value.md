@@ -6,4 +6,5 @@
 - **Fix:** An update that is still too large when its turn comes is sent without its deleted content, whatever `gc` says.
 - **Rejected:** Ignoring `gc` in the earlier step, which shrinks a whole backlog. That would drop the history of a backlog which only needs splitting.
 - **Cost:** The log has no earlier version with that value, or with other deleted content of its transaction.
-- **Tests:** "without gc, only a deleted value" in `yjs-backlog.test.ts`, and "a deleted value of 11 MiB" in `yjs-stored-changes.test.ts`.
+- **The same with a quota:** The tester then showed that a value which `max-bytes` had refused was sent again after its deletion, until a reload. A refused batch now loses the deleted content that the document collects. With `gc: false` it keeps that, since a higher quota can still save it.
+- **Tests:** "a value that a quota has refused" and "without gc, only a deleted value" in `yjs-backlog.test.ts`, and "a deleted value of 11 MiB" in `yjs-stored-changes.test.ts`.

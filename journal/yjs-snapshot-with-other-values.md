@@ -7,7 +7,7 @@
 - **Wrong guess:** That equal entries give equal values. A test of 3,000 seeded histories had 111 false alarms. An update that waits for its predecessor is kept in version 2 of Yjs's encoding, which [changes some embeds and formats](yjs-snapshot-changes-embeds.md). Those are now compared after that encoding, and the test has none.
 - **Rejected:** Comparing the application's document, whose values the application may have changed in place.
 - **What remains:** Only the first of these lasts beyond the next open.
-  - Values are not compared beside an unconfirmed base, or in a log with an invalid entry, since nothing proves which side is wrong. A deleted item that the snapshot has collected has no position to compare.
+  - Values are not compared beside an unconfirmed base, since nothing proves which side is wrong. A deleted item that the snapshot has collected has no position to compare.
   - A page that closes with unsaved edits may keep the wrong values in its checkpoint, and the next page shows them as `saved`. They are never appended.
 - **Cost:** About 0.2 s of the [check of 260,000 entries](yjs-snapshot-check-cost.md), in separate runs on a busy machine, and one encoding of the confirmed snapshot.
 - **Tests:** "a snapshot with other text" in `yjs-wrong-snapshots.test.ts`, and `yjs-range-scan.test.ts`.

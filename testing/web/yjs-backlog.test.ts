@@ -7,6 +7,7 @@ import { Cluster } from "./cluster.js";
 import {
   compactAndTrim,
   encodeSnapshotEntry,
+  isDocumentAppend,
   loadEditor,
   openEditor,
 } from "./yjs-fixtures.js";
@@ -322,3 +323,25 @@ test.each([{ isConnected: true }, { isConnected: false }])(
     expect(earlier.getText().toJSON()).toBe("deleted");
   },
 );
+
+test("a value that a quota has refused is not sent again after its deletion", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const { provider, doc, saveText } = await loadEditor(client, "quota");
+  await saveText("first");
+  proxy.injectFault({ status: 429, code: "quota-exceeded" }, isDocumentAppend);
+  doc.getMap("images").set("photo", new Uint8Array(2_000_000));
+  const error = await new Promise((resolve) =>
+    provider.once("connection-error", resolve),
+  );
+  expect(error).toMatchObject({ code: "quota-exceeded" });
+
+  doc.getMap("images").delete("photo");
+  await saveText(" later");
+
+  const { entries, upToDate } = await client.read("quota");
+  expect(upToDate).toBe(true);
+  expect(Math.max(...entries.map(({ data }) => data.length))).toBeLessThan(
+    1000,
+  );
+  expect((await loadEditor(client, "quota")).getText()).toBe("first later");
+});

@@ -809,3 +809,32 @@ describe("if the name of that log lacks the guid", () => {
     expect(text).toBe("legacy");
   });
 });
+
+test.each([{ isDeleted: false }, { isDeleted: true }])(
+  "an open tab keeps the edit of a tab that never loaded the document, with isDeleted=$isDeleted",
+  async ({ isDeleted }) => {
+    const prefix = `never-loaded-${isDeleted}/`;
+    const { proxy, page, disconnect } = await saveDocument(prefix);
+    await disconnect();
+    if (isDeleted) {
+      await openClient(url).delete(`${prefix}root`);
+      await (await loadRoot(prefix)).saveText("recreated");
+    }
+    const otherTab = await openTab();
+    await (await reopenWorkspace(otherTab, proxy, prefix)).appendText("new");
+    await otherTab.reload();
+    expect(await page.handle.evaluate((page) => page.tryFlush(500))).toBe(
+      false,
+    );
+
+    proxy.setOnline(true);
+
+    await page.waitForState(
+      isDeleted ? { errorCode: "deleted" } : { saveState: "saved" },
+    );
+    if (isDeleted) {
+      await flushUnopened(otherTab, proxy, prefix);
+    }
+    expect((await loadRoot(prefix)).getText()).toContain("new");
+  },
+);

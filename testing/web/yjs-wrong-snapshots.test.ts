@@ -749,3 +749,21 @@ test.each([{ isCompacted: false }, { isCompacted: true }])(
     await pollValue(() => reader.provider.saveState).toBe("saved");
   },
 );
+
+test.each([{ isWrong: false }, { isWrong: true }])(
+  "an entry of another format does not decide the check, with isWrong=$isWrong",
+  async ({ isWrong }) => {
+    const log = `invalid-entry-${isWrong}`;
+    await openClient(url).append(log, "hello");
+    await storeWrongSnapshot(log, "one two", isWrong ? prependWord : () => {});
+
+    const { provider } = await loadDocument(log);
+
+    await pollValue(() => provider.error ?? provider.saveState).toEqual(
+      isWrong ? expect.objectContaining(WRONG_SNAPSHOT) : "saved",
+    );
+    const reader = await loadDocument(log);
+    expect(reader.getText()).toBe("one two");
+    await pollValue(() => reader.provider.saveState).toBe("saved");
+  },
+);

@@ -58,6 +58,8 @@ export class ChangeRestorer {
   private undecidedRecords?: ChangeRecord[];
   private descendantRecords: ChangeRecord[] = [];
   private readonly restoredKeys = new Set<string>();
+  /** For each record without a `createdAfter` that was found after the load, whether the log has existed since. */
+  private readonly confirmationsByKey = new Map<string, boolean>();
 
   constructor(
     private readonly context: RestorerContext,
@@ -129,6 +131,7 @@ export class ChangeRestorer {
             key[2] !== this.ownWriterId && !this.restoredKeys.has(String(key)),
         )
         .sort((first, second) => first.storedMillis - second.storedMillis);
+      void this.confirmLog(this.undecidedRecords);
       const found = [...this.undecidedRecords, ...this.descendantRecords];
       if (
         found.length > 0 &&
@@ -148,6 +151,37 @@ export class ChangeRestorer {
       this.finishRestore();
       return [];
     }
+  }
+
+  /**
+   * The changes of a page that never loaded the document count as new. If this provider's log was deleted
+   * before them, it must not take them, since it would discard them with its own.
+   */
+  private async confirmLog(records: ChangeRecord[]): Promise<void> {
+    const { client, log, binding, signal, onStateChange } = this.context;
+    const keys = records
+      .filter(
+        ({ createdAfter }) => this.hasLoaded && createdAfter === undefined,
+      )
+      .map(({ key }) => String(key))
+      .filter((key) => !this.confirmationsByKey.has(key));
+    keys.forEach((key) => this.confirmationsByKey.set(key, false));
+    while (keys.length > 0 && !signal.aborted) {
+      try {
+        await client.getLastEntryNumber(log, { ...binding, signal });
+        keys.forEach((key) => this.confirmationsByKey.set(key, true));
+        return onStateChange();
+      } catch {
+        await sleep(RETRY_DELAY_MILLIS, signal); // The document's own read reports the error.
+      }
+    }
+  }
+
+  private awaitsConfirmation({ key, createdAfter }: ChangeRecord): boolean {
+    return (
+      createdAfter === undefined &&
+      this.confirmationsByKey.get(String(key)) === false
+    );
   }
 
   private recordCluster(bootstrapId: string): void {
@@ -171,9 +205,13 @@ export class ChangeRestorer {
     if (!records || (records.length > 0 && mayWait)) {
       return;
     }
-    const owned = records.filter((record) => this.isOwned(record));
+    const decideOwnership = (record: ChangeRecord) => {
+      const isOwned = this.isOwned(record);
+      return isOwned && this.awaitsConfirmation(record) ? undefined : isOwned;
+    };
+    const owned = records.filter(decideOwnership);
     this.undecidedRecords = records.filter(
-      (record) => this.isOwned(record) === undefined,
+      (record) => decideOwnership(record) === undefined,
     );
     for (const record of this.selectRecords(owned)) {
       this.restoredKeys.add(String(record.key));
@@ -184,7 +222,11 @@ export class ChangeRestorer {
     if (this.undecidedRecords.length + this.descendantRecords.length === 0) {
       this.undecidedRecords = undefined;
       this.finishRestore();
-    } else if (this.hasLoaded && !this.isAdoptionRequested) {
+    } else if (
+      this.hasLoaded &&
+      !this.isAdoptionRequested &&
+      this.undecidedRecords.some((record) => this.isOwned(record) === undefined)
+    ) {
       void this.decideAdoption();
     }
   }

@@ -191,12 +191,9 @@ export class StartCheck {
     context.signal.throwIfAborted();
     const trustedRanges = trusted.stored.getRanges();
     this.unverified.removeRanges(trustedRanges);
-    const hasMore =
-      !trusted.stored.formatError && !includesContent(trustedRanges, ranges);
+    const hasMore = !includesContent(trustedRanges, ranges);
     const hasOtherValues =
-      trusted.trust === "proved" &&
-      !trusted.stored.formatError &&
-      stored.contradictsDocument(trusted.stored);
+      trusted.trust === "proved" && stored.contradictsDocument(trusted.stored);
     this.unverified.hasOtherValues ||= hasOtherValues;
     if (
       hasMore ||
