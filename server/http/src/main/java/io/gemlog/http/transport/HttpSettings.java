@@ -53,7 +53,8 @@ public final class HttpSettings {
       Setting.ofPositiveNanos(
           "sse-lifetime",
           "60s",
-          "An SSE response ends after at most this long, and the client reconnects.");
+          "An SSE response ends after at most this long, and the client reconnects. On a WebSocket,"
+              + " this applies only to awareness logs.");
   public static final Setting<Long> OPERATION_TIMEOUT =
       Setting.ofPositiveNanos(
           "http-operation-timeout",
