@@ -6,7 +6,7 @@ Independent testers of limits and flow control (models) found these. None loses 
 |---|---|---|
 | An import that outruns the disks succeeds, while 9% to 30% of other clients' small appends are rejected | Credit and turns are equal for each client, whatever its bytes. An editor with over 4 KiB in flight is treated like an importer | `BulkWorkScenarioTest.Import` |
 | A returned server of one core took primaries while its flush thread waited for the CPU, and saves took 1.8 s | A handoff considered only the commit latency of its sender. [This is fixed](returning-server.md). | `BulkWorkScenarioTest.SlowFlushes` |
-| Two of six large forks time out on "flushes are behind" | A page that waits for a flush is refused after 500 ms and retried until its timeout, although the cluster makes progress | `BulkWorkScenarioTest.SlowFlushes` |
+| Two of six large forks time out on "flushes are behind" | A page that waits for a flush is refused after 500 ms and retried until its timeout, although the cluster makes progress. [This is fixed](competing-forks.md). | `BulkWorkScenarioTest.SlowFlushes` |
 | The expiry of 140,000 versions at once stalls other saves for 3.6 s | A tick expires up to 256 logs, with up to 10,000 versions each. [This is fixed](expiry-of-many-versions.md). | `BulkWorkScenarioTest.Expiry` |
 | Each eviction of deleted names rewrites the whole index file | The pages are in the one merged file | `DeletedNamesTest.evictionOfOneNameRewritesNoOtherPages` |
 

@@ -12,10 +12,12 @@ import java.util.concurrent.CompletableFuture;
  * appears whole or not at all. A token needs {@code read} on the source and {@code append} on the
  * target.
  *
- * <p>The timeout applies to each page of the copy. After a failure, the same call continues where
- * that ended. It fails with a {@link ConflictException} if the target exists, has used one of those
- * numbers, or is being written; with a {@link TrimmedException} if the source has lost the entries;
- * and as {@code INVALID} if the source is absent or has not reached the position.
+ * <p>The timeout applies to each page of the copy. If overload refuses one while other forks of
+ * this client are storing theirs, it is repeated once one of those has ended. After a failure, the
+ * same call continues where that ended. It fails with a {@link ConflictException} if the target
+ * exists, has used one of those numbers, or is being written; with a {@link TrimmedException} if
+ * the source has lost the entries; and as {@code INVALID} if the source is absent or has not
+ * reached the position.
  */
 public interface ForkClient {
   /** Forks {@code source} at its end. */

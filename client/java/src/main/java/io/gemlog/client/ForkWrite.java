@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Implements {@link ForkClient#fork}. A small fork is one write. A larger one is staged page by
@@ -37,11 +38,20 @@ final class ForkWrite {
   /** Exceeds the properties that one write of a staged fork adds to a quota. */
   private static final int WRITE_OVERHEAD_BYTES = 192;
 
+  /** How often one page may wait in the {@link ForkBacklog}. */
+  private static final int MAX_DEFERRAL_COUNT = 8;
+
   private final CompletableFuture<Acknowledgment> future;
   private final DefaultClient client;
   private final ForkRequest request;
   private final EntryBatch addedEntries;
   private final int pageBytes;
+  private final ForkBacklog backlog;
+
+  /** 0 in a gateway, which schedules the forks of its clients itself. */
+  private final int maxDeferralCount;
+
+  private int deferralCount;
   private boolean needsSnapshot;
 
   /** The size of the whole fork. It is measured only if a quota limits the target's bytes. */
@@ -59,6 +69,8 @@ final class ForkWrite {
     this.future = new ClientFuture<>(engine.inbox);
     this.pageBytes = Math.min(engine.options.maxResultBytes(), MAX_PAGE_BYTES);
     this.client = client;
+    this.backlog = engine.forkBacklog;
+    this.maxDeferralCount = engine.options.isGateway() ? 0 : MAX_DEFERRAL_COUNT;
     this.request = request;
     this.addedEntries = EntryBatch.of(request.addedEntries());
     checkArgument(
@@ -68,6 +80,7 @@ final class ForkWrite {
   }
 
   CompletableFuture<Acknowledgment> startCopy() {
+    future.whenComplete((ignored, failure) -> backlog.removeFork(future, isOverload(failure)));
     LogCursor at = request.at();
     if (at == null || at.identity().equals(LogIdentity.ANY)) {
       readSource();
@@ -242,6 +255,11 @@ final class ForkWrite {
   private void continueStaged(ForkPlan plan, long lastEntryNumber, String id) {
     stagedNumber = lastEntryNumber;
     stagingId = id;
+    deferralCount = 0;
+    backlog.markCopying(future);
+    if (future.isDone()) { // The caller has cancelled it.
+      backlog.removeFork(future, /* overloaded= */ false);
+    }
     copyNextPage(plan);
   }
 
@@ -269,12 +287,32 @@ final class ForkWrite {
                   && failure instanceof RejectedException rejection
                   && rejection.getReason() == Reason.QUOTA_EXCEEDED) {
                 measureSource(plan, plan.firstNumber, 0);
-              } else {
+              } else if (!tryDefer(plan, operation, failure)) {
                 reportFailure(failure);
               }
               return null;
             })
         .whenComplete((ignored, failure) -> reportFailure(failure));
+  }
+
+  /** Only a staged page may follow an unknown outcome, since its conflict continues the copy. */
+  private boolean tryDefer(ForkPlan plan, WriteOperation operation, Throwable failure) {
+    return operation instanceof Fork fork
+        && (failure instanceof RejectedException || !fork.stagedChecksum().isEmpty())
+        && isOverload(failure)
+        && deferralCount++ < maxDeferralCount
+        && !future.isDone()
+        && backlog.tryDefer(
+            future,
+            () -> continueAfter(CompletableFuture.completedFuture(plan), this::copyNextPage),
+            () -> reportFailure(failure));
+  }
+
+  private static boolean isOverload(@Nullable Throwable failure) {
+    return (failure instanceof RejectedException rejection
+            && rejection.getReason() == Reason.BUFFER_FULL)
+        || (failure instanceof GemlogException
+            && String.valueOf(failure.getMessage()).contains(RequestQueue.OVERLOAD_DESCRIPTION));
   }
 
   /** An earlier or a concurrent call may have staged the entries through {@code lastNumber}. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * connection is ready, and retries them after a backoff. Owned by the loop.
  */
 abstract sealed class RequestQueue permits WriteQueue, QueryQueue {
+  /** Part of {@link #describeWaitReason} if the latest refusal was for overload. */
+  static final String OVERLOAD_DESCRIPTION = " refused with " + RefusalCode.OVERLOADED;
+
   final RequestTable table;
   private final EventLoop loop;
   private final Backoff backoff;

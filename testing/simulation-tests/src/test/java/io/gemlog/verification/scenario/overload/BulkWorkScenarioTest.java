@@ -199,9 +199,6 @@ final class BulkWorkScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "a page that waits for a flush is refused and retried until its timeout",
-        withExceptions = OpenBugError.class)
     void everyLargeForkCompletesWhileFlushesMakeProgress() {
       for (int count = 0; count < 16; count++) {
         awaitResult(client.append("source", new byte[1 << 20]));

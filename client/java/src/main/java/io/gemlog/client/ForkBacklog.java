@@ -1,0 +1,62 @@
+package io.gemlog.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+
+/**
+ * The forks of one client that have lost a page to overload while others stored theirs. Each waits
+ * until one of those has ended, so fewer compete. A fork is identified by its future. Any thread
+ * may call it. See journal/competing-forks.md.
+ */
+final class ForkBacklog {
+  private record Waiter(Runnable resumption, Runnable failure) {}
+
+  /** The forks that have stored a page or were resumed, and do not wait. */
+  private final Set<Future<?>> copyingForks = new HashSet<>();
+
+  private final Map<Future<?>, Waiter> waitersByFork = new LinkedHashMap<>();
+
+  synchronized void markCopying(Future<?> fork) {
+    copyingForks.add(fork);
+  }
+
+  /** Returns false if no other fork is copying. Otherwise one of the two tasks runs later. */
+  synchronized boolean tryDefer(Future<?> fork, Runnable resumption, Runnable failure) {
+    if (copyingForks.size() == (copyingForks.contains(fork) ? 1 : 0)) {
+      return false;
+    }
+    copyingForks.remove(fork);
+    waitersByFork.put(fork, new Waiter(resumption, failure));
+    return true;
+  }
+
+  /**
+   * Resumes the oldest waiter in place of {@code fork}. If that was the last to copy and was itself
+   * refused for overload, no progress is left to wait for, and all waiters fail.
+   */
+  void removeFork(Future<?> fork, boolean overloaded) {
+    List<Runnable> tasks = new ArrayList<>();
+    synchronized (this) {
+      waitersByFork.remove(fork);
+      if (!copyingForks.remove(fork) || waitersByFork.isEmpty()) {
+        return;
+      }
+      if (!overloaded) {
+        Future<?> oldest = waitersByFork.keySet().iterator().next();
+        tasks.add(requireNonNull(waitersByFork.remove(oldest)).resumption());
+        copyingForks.add(oldest);
+      } else if (copyingForks.isEmpty()) {
+        waitersByFork.values().forEach(waiter -> tasks.add(waiter.failure()));
+        waitersByFork.clear();
+      }
+    }
+    tasks.forEach(Runnable::run);
+  }
+}
