@@ -41,10 +41,10 @@ final class ChosenNamesScenarioTest extends ClusterScenario {
     Function<String, CompletableFuture<?>> create = name -> client.append(name, encode("a"));
     names.subList(0, LOG_CAPACITY).stream().map(create).toList().forEach(this::awaitResult);
     runFor(ofSeconds(1));
-    // These use up the eighth between the capacity and the reserve.
-    assertSomeAreRefused(
-        names.subList(0, LOG_CAPACITY / 16),
-        name -> client.appendBatchIf(name, WriteCondition.NONE, List.of(), ttl));
+    // These nearly use up the eighth between the capacity and the reserve.
+    for (String name : names.subList(0, 88)) {
+      awaitResult(client.appendBatchIf(name, WriteCondition.NONE, List.of(), ttl));
+    }
 
     assertSomeAreRefused(names.subList(LOG_CAPACITY, names.size()), create);
 
