@@ -290,6 +290,9 @@ final class Http2Exchange extends Exchange {
 
   private void resetStream(Http2Error error) {
     if (isConnected()) {
+      if (state == State.RECEIVING) { // The write of an interim status has failed.
+        body.release();
+      }
       state = State.RESETTING;
       deadlineNanos = worker.getNanoTime() + worker.transferTimeoutNanos;
       connection.codec.resetStream(
