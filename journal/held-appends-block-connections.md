@@ -7,3 +7,9 @@
 - **Rejected:** Never holding over HTTP/1.1 would turn each small reordering into that state. Never holding again would keep a busy producer with enough connections at one batch for each round trip.
 - **Cost:** The backlog shrinks only while a round trip is shorter than the interval of the batches. At a load average of 93 on 32 cores, one run still had 139 batches after 20 s. No server can change that while the page has fewer free connections than the producer has requests.
 - **Test:** `ProducerScenarioTest.laterSequencesAreNotHeldSoonAfterATimeout`. A test in `stock-clients.test.ts` is expected to fail on what remains.
+
+## What remains
+
+In a later run of the script, at a load average of 50, the backlog had ended after 10 s, with 242 conflicts. The client's source shows why no 409 can do better: it waits for every sequence from the expected one to its own, and fails if that range is empty, so its retries always run one at a time. Holding a request needs a connection besides that of its predecessor.
+
+A redirect (307) in place of the 409 would free the connection without that wait. It was not built: the protocol prescribes 409, a browser gives up after 20 redirects, and each new URL needs a preflight.

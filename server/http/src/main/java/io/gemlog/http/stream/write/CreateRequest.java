@@ -10,6 +10,7 @@ import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.ConflictException;
 import io.gemlog.client.FencedException;
 import io.gemlog.client.GemlogClient;
+import io.gemlog.client.RejectedException;
 import io.gemlog.client.TrimmedException;
 import io.gemlog.http.stream.StreamErrors;
 import io.gemlog.http.stream.StreamHeaders;
@@ -60,7 +61,10 @@ public final class CreateRequest extends WriteRequest {
   private final LogProperties properties;
   private final List<byte[]> entries;
   private final @Nullable ForkSource source;
-  private @Nullable FencedException fence;
+
+  /** Why the log takes no write, which does not keep this request from confirming it. */
+  private @Nullable Throwable writeRefusal;
+
   private @Nullable ConflictException forkConflict;
 
   /**
@@ -193,11 +197,13 @@ public final class CreateRequest extends WriteRequest {
     return keys;
   }
 
-  /** Confirming an existing log is no write, and needs no epoch. */
+  /** Confirming an existing log is no write, and needs neither an epoch nor disk space. */
   @Override
   void handleFailure(Throwable failure) {
-    if (failure instanceof FencedException fenced) {
-      fence = fenced;
+    if (failure instanceof FencedException
+        || (failure instanceof RejectedException rejection
+            && rejection.getReason() == RejectedException.Reason.STORAGE_FULL)) {
+      writeRefusal = failure;
       readState();
     } else if (failure instanceof TrimmedException removal) {
       exchange.fail(StreamErrors.createRemoved(removal));
@@ -211,8 +217,8 @@ public final class CreateRequest extends WriteRequest {
 
   @Override
   void handleState(LogState state) {
-    if (!state.exists() && fence != null) {
-      super.handleFailure(fence);
+    if (!state.exists() && writeRefusal != null) {
+      super.handleFailure(writeRefusal);
       return;
     }
     if (!state.exists()) {
@@ -253,15 +259,15 @@ public final class CreateRequest extends WriteRequest {
     }
     boolean closed = LifecycleProperties.isClosed(state);
     if (RetentionHeaders.parseSnapshotted(exchange).isEmpty()
-        && (closed || fence != null || !permitsOperation(Operation.APPEND))) {
+        && (closed || writeRefusal != null || !permitsOperation(Operation.APPEND))) {
       return false;
     }
     exchange.getAuthorization().checkLog(Operation.APPEND, getAuthorizedName());
     if (closed) {
       throw new HttpError(CONFLICT, "closed", "log=" + log + " is closed");
     }
-    if (fence != null) {
-      super.handleFailure(fence);
+    if (writeRefusal != null) {
+      super.handleFailure(writeRefusal);
       return true;
     }
     exchange.await(
