@@ -45,7 +45,7 @@ final class ClientEngine implements ServerConnection.Listener {
   final Router router;
   final RequestTimer timer;
   final CallOrder callOrder;
-  final ForkBacklog forkBacklog = new ForkBacklog();
+  final ForkBacklog<ForkWrite> forkBacklog = new ForkBacklog<>();
 
   /** Set before the first request. */
   ClusterObserver observer = (delta, tester) -> {};

@@ -8,27 +8,28 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Future;
 
 /**
  * The forks of one client that have lost a page to overload while others stored theirs. Each waits
- * until one of those has ended, so fewer compete. A fork is identified by its future. Any thread
- * may call it. See journal/competing-forks.md.
+ * until one of those has ended, so fewer compete. Any thread may call it. See
+ * journal/competing-forks.md.
+ *
+ * @param <F> a fork
  */
-final class ForkBacklog {
+final class ForkBacklog<F> {
   private record Waiter(Runnable resumption, Runnable failure) {}
 
   /** The forks that have stored a page or were resumed, and do not wait. */
-  private final Set<Future<?>> copyingForks = new HashSet<>();
+  private final Set<F> copyingForks = new HashSet<>();
 
-  private final Map<Future<?>, Waiter> waitersByFork = new LinkedHashMap<>();
+  private final Map<F, Waiter> waitersByFork = new LinkedHashMap<>();
 
-  synchronized void markCopying(Future<?> fork) {
+  synchronized void markCopying(F fork) {
     copyingForks.add(fork);
   }
 
   /** Returns false if no other fork is copying. Otherwise one of the two tasks runs later. */
-  synchronized boolean tryDefer(Future<?> fork, Runnable resumption, Runnable failure) {
+  synchronized boolean tryDefer(F fork, Runnable resumption, Runnable failure) {
     if (copyingForks.size() == (copyingForks.contains(fork) ? 1 : 0)) {
       return false;
     }
@@ -41,7 +42,7 @@ final class ForkBacklog {
    * Resumes the oldest waiter in place of {@code fork}. If that was the last to copy and was itself
    * refused for overload, no progress is left to wait for, and all waiters fail.
    */
-  void removeFork(Future<?> fork, boolean overloaded) {
+  void removeFork(F fork, boolean overloaded) {
     List<Runnable> tasks = new ArrayList<>();
     synchronized (this) {
       waitersByFork.remove(fork);
@@ -49,7 +50,7 @@ final class ForkBacklog {
         return;
       }
       if (!overloaded) {
-        Future<?> oldest = waitersByFork.keySet().iterator().next();
+        F oldest = waitersByFork.keySet().iterator().next();
         tasks.add(requireNonNull(waitersByFork.remove(oldest)).resumption());
         copyingForks.add(oldest);
       } else if (copyingForks.isEmpty()) {

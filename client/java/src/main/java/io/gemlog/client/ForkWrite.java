@@ -46,7 +46,7 @@ final class ForkWrite {
   private final ForkRequest request;
   private final EntryBatch addedEntries;
   private final int pageBytes;
-  private final ForkBacklog backlog;
+  private final ForkBacklog<ForkWrite> backlog;
 
   /** 0 in a gateway, which schedules the forks of its clients itself. */
   private final int maxDeferralCount;
@@ -80,7 +80,7 @@ final class ForkWrite {
   }
 
   CompletableFuture<Acknowledgment> startCopy() {
-    future.whenComplete((ignored, failure) -> backlog.removeFork(future, isOverload(failure)));
+    future.whenComplete((ignored, failure) -> backlog.removeFork(this, isOverload(failure)));
     LogCursor at = request.at();
     if (at == null || at.identity().equals(LogIdentity.ANY)) {
       readSource();
@@ -256,9 +256,9 @@ final class ForkWrite {
     stagedNumber = lastEntryNumber;
     stagingId = id;
     deferralCount = 0;
-    backlog.markCopying(future);
+    backlog.markCopying(this);
     if (future.isDone()) { // The caller has cancelled it.
-      backlog.removeFork(future, /* overloaded= */ false);
+      backlog.removeFork(this, /* overloaded= */ false);
     }
     copyNextPage(plan);
   }
@@ -303,7 +303,7 @@ final class ForkWrite {
         && deferralCount++ < maxDeferralCount
         && !future.isDone()
         && backlog.tryDefer(
-            future,
+            this,
             () -> continueAfter(CompletableFuture.completedFuture(plan), this::copyNextPage),
             () -> reportFailure(failure));
   }

@@ -4,30 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class ForkBacklogTest {
-  private final ForkBacklog backlog = new ForkBacklog();
-  private final List<CompletableFuture<Void>> forks =
-      Stream.generate(CompletableFuture<Void>::new).limit(3).toList();
+  private final ForkBacklog<Integer> backlog = new ForkBacklog<>();
   private final List<String> events = new ArrayList<>();
 
   @BeforeEach
   void deferTwoForksBehindTheFirst() {
-    backlog.markCopying(forks.get(0));
+    backlog.markCopying(0);
     assertThat(tryDefer(1)).isTrue();
     assertThat(tryDefer(2)).isTrue();
   }
 
   @Test
   void eachForkThatEndsResumesOneInOrder() {
-    backlog.removeFork(forks.get(0), /* overloaded= */ false);
+    backlog.removeFork(0, /* overloaded= */ false);
     assertThat(events).containsExactly("resume 1");
 
-    backlog.removeFork(forks.get(1), /* overloaded= */ false);
+    backlog.removeFork(1, /* overloaded= */ false);
     assertThat(events).containsExactly("resume 1", "resume 2");
   }
 
@@ -35,21 +31,21 @@ final class ForkBacklogTest {
   void allFailIfTheLastForkMakesNoProgress() {
     assertThat(tryDefer(0)).isFalse();
 
-    backlog.removeFork(forks.get(0), /* overloaded= */ true);
+    backlog.removeFork(0, /* overloaded= */ true);
 
     assertThat(events).containsExactly("fail 1", "fail 2");
   }
 
   @Test
   void cancelledWaiterIsSkipped() {
-    backlog.removeFork(forks.get(1), /* overloaded= */ false);
-    backlog.removeFork(forks.get(0), /* overloaded= */ false);
+    backlog.removeFork(1, /* overloaded= */ false);
+    backlog.removeFork(0, /* overloaded= */ false);
 
     assertThat(events).containsExactly("resume 2");
   }
 
   private boolean tryDefer(int index) {
     return backlog.tryDefer(
-        forks.get(index), () -> events.add("resume " + index), () -> events.add("fail " + index));
+        index, () -> events.add("resume " + index), () -> events.add("fail " + index));
   }
 }
