@@ -34,4 +34,5 @@ The table has the growth of an idle server with `-XX:MaxRAM=512m` in MiB, outsid
 
 - Each TLS record and HTTP/2 frame has its header read twice, which was not measured. A WebSocket fragment is copied.
 - If over 16 MiB of authorized input is incomplete at once on the smallest server, which takes 500 to 1,000 uploads, the one that has gone longest without 16 KiB of progress is closed.
+- A connection's first token is inside its first record, so until that is complete, it cannot be told from a flood. An independent tester of the fix (a model) sent 900 first requests of 12 KB at once, each in one slow record, to a server of 512 MiB: 223 were closed before their request was read, against none before. 300 passed, and so did 900 after one small request each. Lending them the authorized share was rejected, since it would triple what connections without a token can hold. Of slow uploads over HTTP/2 and WebSockets, 63 of 900 and 147 of 1,500 were closed, against 342 and 814.
 - The idle state of TLS, and a partial record of a Java client with a token, are bounded only by the limits on connections. Garbage still makes the whole heap resident: the second row reached 478 MiB.
