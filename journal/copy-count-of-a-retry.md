@@ -16,6 +16,10 @@
 | Always append it just before the commit | Built. It then trailed the first write after the change. A backup that lost power at that instant no longer reached the floor, which `recoveryWaitsForEveryRunningServer` showed. |
 | **Rely on the order of the stream** | Chosen. The record is sent before any commit point that needs it. |
 
+## A regression
+
+An independent tester of this fix (a model) got a first acknowledgment with three copies for an entry on two servers. A response was due at the shard's last record, which was now the `CopyCount` after the write. A proxy delayed that record until a witness had arrived, and the response took the count of its commit. A response is now due at its own record. `firstResponseAfterAChangeDoesNotReportTheCountOfALaterCommit` failed before.
+
 ## What remains
 
 By reasoning, a backup can still learn of the commit first: if it has discarded its stream for lack of memory, or if the stream restarts, which names the commit point before the records. If the primary fails before that backup has the record, the writes that were pending at the change keep the previous count. That is one too low after a rise. After a fall it shows, as one too high, only if the count has risen again before the retry.

@@ -74,6 +74,7 @@ public final class Primary implements ReplicaRole {
   private long timedSequence;
 
   private long timedStartNanos;
+  private long lastReceiptSequence;
 
   /** Whether the next commit of a receipt may need a {@link Change.CopyCount} first. */
   private boolean hasOutdatedCopyCount;
@@ -268,10 +269,20 @@ public final class Primary implements ReplicaRole {
       timedSequence = record.sequence();
       timedStartNanos = context.loop().getNanoTime();
     }
-    if (hasOutdatedCopyCount && receipt != null) {
-      recordCopyCount(); // It shares the sync of the write.
+    if (receipt != null) {
+      lastReceiptSequence = record.sequence();
+      if (hasOutdatedCopyCount) {
+        recordCopyCount(); // It shares the sync of the write.
+      }
     }
     return record;
+  }
+
+  /**
+   * Returns the sequence of the last write's record, which a {@link Change.CopyCount} may follow.
+   */
+  public long getLastReceiptSequence() {
+    return lastReceiptSequence;
   }
 
   /** Loads the streams into the CPU cache, and returns an arbitrary value. */

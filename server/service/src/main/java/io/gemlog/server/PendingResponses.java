@@ -78,8 +78,9 @@ final class PendingResponses {
   }
 
   /**
-   * Adds a response that is due when the shard's current last record commits. The record of a
-   * {@code retry} may be older than the current witnesses.
+   * Adds a response that is due when the last write's record commits, and has the copy count of
+   * that commit. A {@code retry} awaits the last record, and its own may be older than the
+   * witnesses.
    */
   void addResponse(
       ClientSession session,
@@ -94,7 +95,8 @@ final class PendingResponses {
     int bytes = WriteAdmission.estimateBytes(write);
     int excess = services.admission.fitsShare(pendingBytes + bytes) ? 0 : bytes;
     addExcessBytes(excess);
-    long sequence = primary.getStorage().getLastSequence();
+    long sequence =
+        retry ? primary.getStorage().getLastSequence() : primary.getLastReceiptSequence();
     responses.add(
         new Response(
             sequence,

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
+import io.gemlog.protocol.shard.Change;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.util.Map;
@@ -126,6 +128,28 @@ final class RetryCopyCountScenarioTest extends ShardScenario {
     appends.forEach(
         (number, append) ->
             assertThat(awaitRetry(append).copyCount()).isEqualTo(firstCounts.get(number)));
+  }
+
+  @Test
+  void firstResponseAfterAChangeDoesNotReportTheCountOfALaterCommit() {
+    addWitness();
+    assertThat(append("c").copyCount()).isEqualTo(3);
+    powerOff(spare);
+    waitUntil(() -> getConfiguration().getCopyCount() == 2);
+    runFor(ofMillis(100));
+    var counts =
+        messages
+            .select(Replicate.class)
+            .where(message -> message.record().change() instanceof Change.CopyCount)
+            .drop();
+    var append = client.append(LOG, encode("d"));
+    waitUntil(counts::wasSent);
+    addWitness();
+    counts.stopDropping();
+    network.resetConnections(primary.getMachine(), backup1.getMachine());
+    network.resetConnections(primary.getMachine(), spare.getMachine());
+
+    assertThat(awaitResult(append)).isEqualTo(new Acknowledgment(4, 4, 2));
   }
 
   @Test
