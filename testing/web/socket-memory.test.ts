@@ -1,6 +1,6 @@
 import { once } from "node:events";
 import { connect } from "node:net";
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { encodeRequest } from "../../client/browser/src/connection.js";
@@ -36,16 +36,22 @@ async function startLargestUploads(prefix: string) {
   const connections = await Promise.all(
     Array.from({ length: 6 }, () => dialServers([httpUrl], options)),
   );
-  return connections.map(async (connection, index) => {
+  const body = new Uint8Array(ENTRY_BYTES);
+  const statuses: Promise<number | undefined>[] = [];
+  for (const [index, connection] of connections.entries()) {
     onTestFinished(() => connection.close("the test has ended"));
     const request = {
       method: "POST" as const,
       target: `/v1/stream/${prefix}${index}?absent=empty`,
       headers: { "content-type": "application/octet-stream" },
-      body: new Uint8Array(ENTRY_BYTES),
+      body,
     };
-    return (await connection.sendRequest(request, signal))?.status;
-  });
+    const response = connection.sendRequest(request, signal);
+    statuses.push(response.then((result) => result?.status));
+    // Encoding a request blocks the started uploads. Each sends 256 KiB per iteration, so all overlap.
+    await setImmediate();
+  }
+  return statuses;
 }
 
 test(
