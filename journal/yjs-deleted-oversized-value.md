@@ -6,5 +6,7 @@
 - **Fix:** An update that is still too large when its turn comes is sent without its deleted content, whatever `gc` says.
 - **Rejected:** Ignoring `gc` in the earlier step, which shrinks a whole backlog. That would drop the history of a backlog which only needs splitting.
 - **Cost:** The log has no earlier version with that value, or with other deleted content of its transaction.
-- **The same with a quota:** The tester then showed that a value which `max-bytes` had refused was sent again after its deletion, until a reload. A refused batch now loses the deleted content that the document collects. With `gc: false` it keeps that, since a higher quota can still save it.
-- **Tests:** "a value that a quota has refused" and "without gc, only a deleted value" in `yjs-backlog.test.ts`, and "a deleted value of 11 MiB" in `yjs-stored-changes.test.ts`.
+- **The same with a quota:** The tester then showed that a value which `max-bytes` had refused was sent again after its deletion, until a reload. The sender now compares the documents after that refusal too, and sends the difference as one update. With `gc: false` or an `UndoManager` the value stays in it, since a higher quota can still save it.
+- **What failed:** The first fix for the quota omitted the deleted content of the refused batch alone. A tester of it (a model) replaced a saved value twice, and both were refused. The first replacement was then appended without its content, but with its deletion of the saved value.
+- **What remains:** By reading, two successive replacements of over 10 MiB each have that effect, as they had with gc before.
+- **Tests:** "a value that a quota has refused", "a refused replacement" and "without gc, only a deleted value" in `yjs-backlog.test.ts`, and "a deleted value of 11 MiB" in `yjs-stored-changes.test.ts`.

@@ -345,3 +345,23 @@ test("a value that a quota has refused is not sent again after its deletion", as
   );
   expect((await loadEditor(client, "quota")).getText()).toBe("first later");
 });
+
+test("a refused replacement leaves the saved value, although a later one has deleted it", async () => {
+  const { client, proxy } = await openProxiedClient(url);
+  const { provider, doc, saveText } = await loadEditor(client, "replaced");
+  const images = doc.getMap<Uint8Array>("images");
+  images.set("photo", new Uint8Array(1));
+  await saveText("first");
+  const reader = await loadEditor(openClient(url), "replaced");
+  const readImages = reader.doc.getMap<Uint8Array>("images");
+  const sizes: unknown[] = [];
+  readImages.observe(() => sizes.push(readImages.get("photo")?.length));
+  proxy.injectFault({ status: 429, code: "quota-exceeded" }, isDocumentAppend);
+  images.set("photo", new Uint8Array(2_000_000));
+  await new Promise((resolve) => provider.once("connection-error", resolve));
+
+  images.set("photo", new Uint8Array(1_500_000));
+
+  await pollValue(() => sizes).toContain(1_500_000);
+  expect(sizes).not.toContain(undefined);
+});

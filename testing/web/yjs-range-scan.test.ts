@@ -197,6 +197,16 @@ test("no correct snapshot contradicts its entries", () => {
 test.each<[string, (doc: Y.Doc, isWrong: boolean) => unknown]>([
   ["text", (doc, isWrong) => doc.getText().insert(0, isWrong ? "a😁" : "a😀")],
   ["position", (doc, isWrong) => doc.getText().insert(isWrong ? 1 : 2, "x")],
+  [
+    "kind of tombstone",
+    (doc, isWrong) => {
+      doc.getText().delete(3, 1);
+      const structs = doc.store.clients.get(doc.clientID)!;
+      if (isWrong) {
+        structs[1] = new Y.GC(structs[1].id, 1);
+      }
+    },
+  ],
   ["root", (doc, isWrong) => doc.getText(String(isWrong)).insert(0, "x")],
   ["key", (doc, isWrong) => doc.getMap("map").set(String(isWrong), 1)],
   ["value", (doc, isWrong) => doc.getMap("map").set("a", { b: [isWrong] })],

@@ -32,21 +32,41 @@ export function contradictsStruct(doc: Y.Doc, decoded: Struct): boolean {
   const { client, clock } = decoded.id;
   return (
     decoded instanceof Y.Item &&
-    listStructs(doc, client, clock, clock + decoded.length).some(
-      (item) =>
-        item instanceof Y.Item &&
-        !(hasSamePosition(doc, item, decoded) && hasSameValues(item, decoded)),
+    listStructs(doc, client, clock, clock + decoded.length).some((item) =>
+      item instanceof Y.Item
+        ? !(hasSamePosition(doc, item, decoded) && hasSameValues(item, decoded))
+        : !hasDeletedParent(doc, decoded, Math.max(item.id.clock, clock)),
     )
   );
+}
+
+/** Only the children of a deleted type lose their position. Yjs would drop each later insertion beside any other. */
+function hasDeletedParent(doc: Y.Doc, decoded: Y.Item, clock: number): boolean {
+  const findStruct = (id: unknown) =>
+    id instanceof Y.ID
+      ? listStructs(doc, id.client, id.clock, id.clock + 1)[0]
+      : undefined;
+  return (
+    findStruct(decoded.parent)?.deleted === true ||
+    [getOrigin(decoded, clock), decoded.rightOrigin]
+      .map(findStruct)
+      .some((neighbor) =>
+        neighbor instanceof Y.Item
+          ? (neighbor.parent as Y.AbstractType<unknown>)._item?.deleted
+          : neighbor !== undefined,
+      )
+  );
+}
+
+function getOrigin({ id, origin }: Y.Item, clock: number): Y.ID | null {
+  return clock === id.clock ? origin : Y.createID(id.client, clock - 1);
 }
 
 /** Splits and merges of items change neither the right origin nor the origin of any clock. */
 function hasSamePosition(doc: Y.Doc, item: Y.Item, decoded: Y.Item): boolean {
   const clock = Math.max(item.id.clock, decoded.id.clock);
-  const getOrigin = ({ id, origin }: Y.Item) =>
-    clock === id.clock ? origin : Y.createID(id.client, clock - 1);
   if (
-    !Y.compareIDs(getOrigin(item), getOrigin(decoded)) ||
+    !Y.compareIDs(getOrigin(item, clock), getOrigin(decoded, clock)) ||
     !Y.compareIDs(item.rightOrigin, decoded.rightOrigin)
   ) {
     return false;

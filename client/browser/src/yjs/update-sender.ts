@@ -1,4 +1,3 @@
-import type { Item } from "yjs";
 import { hasCode, toError, TrimmedError } from "../errors.js";
 import { MAX_BODY_BYTES } from "../http-api.js";
 import { sleep } from "../timing.js";
@@ -17,8 +16,6 @@ import type { QueuedUpdate, UpdateQueue } from "./update-queue.js";
 const MAX_BATCH_BYTES = 256 << 10;
 /** The sizes of the entry and of the update take four bytes each. */
 const MAX_UPDATE_BYTES = MAX_BODY_BYTES - 8;
-/** A smaller update is not encoded again after a quota's refusal. */
-const MIN_SHRINK_BYTES = 1 << 10;
 
 type UpdatePart = Omit<QueuedUpdate, "version">;
 
@@ -98,7 +95,7 @@ export class UpdateSender {
         this.needsComparison ||
         this.isContentRefused()
       ) {
-        // A comparison omits oversized content once the user has deleted it.
+        // A comparison omits refused content once the user has deleted it.
         this.queue.updates = this.compareDocuments();
       }
       if (this.queue.updates.length === 0) {
@@ -110,7 +107,6 @@ export class UpdateSender {
       this.prependCollectedUpdates();
       this.splitFirstUpdate();
       this.shrinkFirstUpdate();
-      this.shrinkRefusedBatch();
       await this.sendBatch(this.queue.updates);
     }
     this.running = false;
@@ -169,29 +165,6 @@ export class UpdateSender {
     }
   }
 
-  /** A quota may permit the batch once the user has deleted its large values. An unverified deletion must drop none. */
-  private shrinkRefusedBatch(): void {
-    const { doc, binding } = this.context;
-    if (
-      !hasCode(this.error, "quota-exceeded") ||
-      !getUnverifiedContent(binding).isEmpty()
-    ) {
-      return;
-    }
-    const queue = this.queue.updates;
-    selectBatch(queue).updates.forEach((update, index) => {
-      if (update.length >= MIN_SHRINK_BYTES && isIntegrated(update, doc)) {
-        queue[index] = {
-          ...queue[index]!,
-          update: omitDeletedContent(update, doc, this.isCollectable),
-        };
-      }
-    });
-  }
-
-  private readonly isCollectable = (item: Item): boolean =>
-    this.context.doc.gc && this.context.doc.gcFilter(item);
-
   /** The difference may exceed the limit of an append, although none of its transactions does. */
   private splitDifference(difference: Uint8Array): UpdatePart[] {
     const whole = [{ update: difference, isAtomic: false }];
@@ -202,7 +175,11 @@ export class UpdateSender {
           ? this.stored.omitStoredInsertions(update)
           : update;
       return missing.length > MAX_UPDATE_BYTES
-        ? omitDeletedContent(missing, doc, this.isCollectable)
+        ? omitDeletedContent(
+            missing,
+            doc,
+            (item) => doc.gc && doc.gcFilter(item),
+          )
         : missing;
     };
     const maxBytes = this.isContentRefused()
@@ -232,7 +209,7 @@ export class UpdateSender {
   }
 
   private isContentRefused(): boolean {
-    return hasCode(this.error, "too-large", "invalid");
+    return hasCode(this.error, "too-large", "invalid", "quota-exceeded");
   }
 
   private async sendBatch(queue: QueuedUpdate[]): Promise<void> {
