@@ -767,3 +767,47 @@ test.each([{ isWrong: false }, { isWrong: true }])(
     await pollValue(() => reader.provider.saveState).toBe("saved");
   },
 );
+
+test("a snapshot that keeps saved text waiting for a predecessor is replaced", async () => {
+  await storeWrongSnapshot("pending", "one two", (doc) => {
+    const [item] = doc.store.clients.get(doc.clientID) as Y.Item[];
+    item.origin = Y.createID(0, 0);
+  });
+
+  await replaceWrongSnapshot("pending");
+
+  expect((await loadDocument("pending")).getText()).toBe("one two");
+});
+
+test.each(["parent", "tombstone"])(
+  "another's edit is not deleted by a reader whose snapshot has collected its %s",
+  async (kind) => {
+    const log = `collected-${kind}`;
+    const author = await loadDocument(log);
+    const body = author.doc.getMap("fields").set("body", new Y.Text("one!"));
+    body.delete(3, 1);
+    await author.provider.flush();
+    const copy = new Y.Doc();
+    Y.applyUpdate(copy, Y.encodeStateAsUpdate(author.doc));
+    if (kind === "parent") {
+      copy.getMap("fields").delete("body");
+    } else {
+      const structs = copy.store.clients.get(author.doc.clientID)!;
+      structs.push(new Y.GC(structs.pop()!.id, 1));
+    }
+    await putSnapshot(author.provider.client, log, copy);
+    const { provider, getText, saveText } = await loadDocument(log);
+    await pollValue(() => provider.error).toMatchObject(WRONG_SNAPSHOT);
+    body.insert(3, " two");
+    await author.saveText("first");
+    await pollValue(getText).toBe("first");
+
+    provider.disconnect();
+    const saved = saveText(" second");
+    provider.connect();
+
+    await saved;
+    await pollValue(author.getText).toBe("first second");
+    expect(body.toJSON()).toBe("one two");
+  },
+);

@@ -204,10 +204,17 @@ export class StoredDocument {
     return contradictsStruct(this.doc, decoded);
   }
 
-  /** Takes time in proportion to the size of `other`. */
+  /** Includes the structs that wait for a predecessor. Takes time in proportion to the size of `other`. */
   contradictsDocument(other: StoredDocument): boolean {
     const { structs } = Y.decodeUpdate(Y.encodeStateAsUpdate(other.doc));
-    return structs.some((struct) => this.contradictsStruct(struct));
+    const pending = this.doc.store.pendingStructs?.update;
+    return (
+      structs.some((struct) => this.contradictsStruct(struct)) ||
+      (pending !== undefined &&
+        Y.decodeUpdateV2(pending).structs.some((struct) =>
+          other.contradictsStruct(struct),
+        ))
+    );
   }
 
   /** Includes the updates of `local` that wait for a predecessor. */

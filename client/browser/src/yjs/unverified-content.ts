@@ -15,7 +15,7 @@ import {
 import type { LogBinding } from "./context.js";
 import { encodeStructs } from "./split-update.js";
 import type { StoredDocument } from "./stored-document.js";
-import type { Struct } from "./struct-comparison.js";
+import { listStructs, type Struct } from "./struct-comparison.js";
 
 const collectNothing = () => false;
 
@@ -92,10 +92,13 @@ export class UnverifiedContent {
     }
     // Deletions that have waited for their content may be unsaved edits.
     const hadPendingDeletions = doc.store.pendingDs !== null;
-    const applyAndTrack = ({ deleteSet }: Y.Transaction) => {
+    const applyAndTrack = ({ deleteSet, beforeState }: Y.Transaction) => {
       applyUpdates();
       if (!hadPendingDeletions) {
-        this.addDeletions(subtractRanges(deleteSet, editedRanges));
+        const deleted = [deleteSet, getCollectedRanges(doc, beforeState)];
+        this.addDeletions(
+          subtractRanges(Y.mergeDeleteSets(deleted), editedRanges),
+        );
       }
     };
     const { gcFilter } = doc;
@@ -141,6 +144,7 @@ export class UnverifiedContent {
   removeRanges(verified: ContentRanges): void {
     this.ranges = subtractContent(this.ranges, verified);
     if (
+      !this.hasOtherValues &&
       this.ranges.insertions.clients.size === 0 &&
       includesRanges(this.derivedDeletions, this.ranges.deletions)
     ) {
@@ -241,6 +245,17 @@ export class UnverifiedContent {
       .map((client) => this.ranges.insertions.clients.delete(client))
       .some(Boolean);
   }
+}
+
+/** Returns the structs since `state` that Yjs has dropped, because their parent or a neighbor is collected. */
+function getCollectedRanges(doc: Y.Doc, state: Map<number, number>): RangeSet {
+  return getStructRanges(
+    [...doc.store.clients.keys()]
+      .flatMap((client) =>
+        listStructs(doc, client, state.get(client) ?? 0, Infinity),
+      )
+      .filter((struct) => struct instanceof Y.GC),
+  );
 }
 
 function listReferences(struct: Struct): Y.ID[] {
