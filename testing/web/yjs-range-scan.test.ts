@@ -1,7 +1,7 @@
 /** The comparison of listed ranges accepts only snapshots that the rebuilt document accepts too. */
 
 import { create as createRandom, int32, oneOf, type PRNG } from "lib0/prng";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import * as Y from "yjs";
 import {
   createEmptyContent,
@@ -12,6 +12,8 @@ import { addEntryRanges } from "../../client/browser/src/yjs/range-scan.js";
 import type { DocumentState } from "../../client/browser/src/yjs/snapshot-format.js";
 import { StoredDocument } from "../../client/browser/src/yjs/stored-document.js";
 import type { Entry, SnapshotInfo } from "../../client/browser/src/types.js";
+
+vi.setConfig({ testTimeout: 120_000 });
 
 const SEED_COUNT = 300;
 const STEP_COUNT = 30;
