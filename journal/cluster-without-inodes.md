@@ -8,3 +8,7 @@
 - **On real processes:** Three servers shared a volume without inodes. In one run, 14 appends of 1 MB succeeded and the other 2,295 got 507. Ten seconds after the inodes were freed, an append succeeded.
 - **Limits:** Appends of the first 6 s wait, and those that already have a record wait until the disks recover.
 - **Test:** `FullDiskScenarioTest.clusterWithoutInodesRefusesAppendsAsFull`.
+
+## The last inode
+
+An independent tester of the fix (a model) showed that a server halted if a new segment of the write-ahead log took the last inode. The segment's entry in the manifest is a second file, and only the first one's failure was handled. The simulated disk fails every creation, so it never got that far. Both files are now deleted, the entry first, and the creation is repeated. `FullDiskTest.segmentThatTakesTheLastInodeIsCreatedAgainLater` is the test.

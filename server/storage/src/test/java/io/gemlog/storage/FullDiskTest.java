@@ -423,6 +423,40 @@ class FullDiskTest {
   }
 
   @Test
+  void segmentThatTakesTheLastInodeIsCreatedAgainLater() {
+    AtomicBoolean failing = new AtomicBoolean();
+    AtomicBoolean failed = new AtomicBoolean();
+    fixture.diskWrapper =
+        disk ->
+            (Disk)
+                Proxy.newProxyInstance(
+                    Disk.class.getClassLoader(),
+                    new Class<?>[] {Disk.class},
+                    (_, method, arguments) -> {
+                      if (failing.get()
+                          && method.getName().equals("openFile")
+                          && arguments[0].toString().startsWith("expect-")) {
+                        failed.set(true);
+                        throw new IOException("No space left on device");
+                      }
+                      return method.invoke(disk, arguments);
+                    });
+    fixture.restartAfterPowerLoss();
+    fixture.appendEntries(0, NAMES.getFirst(), 1);
+    failing.set(true);
+
+    long pass = fixture.storage.requestErasure();
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(failed).isTrue();
+    assertThat(fixture.machine.getProcess().getFailure()).isNull();
+    failing.set(false);
+    fixture.waitUntil(() -> fixture.storage.getErasureStatus().completedPass() >= pass);
+    fixture.restartAfterPowerLoss();
+    fixture.assertEntries(0, NAMES.getFirst(), 1, 1);
+  }
+
+  @Test
   void storageClosesWhileAFlushWaitsForSpace() {
     AtomicBoolean shrinkDisk = shrinkDiskAtCreation(DataDirectory.RUN_PREFIX, 0);
     fixture.settings = fixture.settings.with(StorageSettings.WAL_SEGMENT_SIZE, "128KiB");

@@ -182,17 +182,17 @@ public final class WalSegments {
       return Optional.empty();
     }
     String name = directory.allocateName(DataDirectory.WAL_PREFIX);
-    Segment segment;
     try {
-      segment = fillSegment(directory, name, sizeBytes);
+      Segment segment = fillSegment(directory, name, sizeBytes);
+      directory.syncDirectory();
+      SegmentManifest.addSegment(directory, name);
+      return Optional.of(segment);
     } catch (IOException e) {
       directory.rethrowUnlessFull(e);
+      SegmentManifest.removeSegment(directory, name);
       directory.deleteFile(name);
       return Optional.empty();
     }
-    directory.syncDirectory();
-    SegmentManifest.addSegment(directory, name);
-    return Optional.of(segment);
   }
 
   private static Segment fillSegment(DataDirectory directory, String name, long sizeBytes)
