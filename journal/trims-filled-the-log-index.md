@@ -28,6 +28,6 @@ An independent tester of limits (a model) found a third way. A summary says whet
 
 Both forms now share their values and one charge. The second object takes 24 uncharged bytes for each summary, whatever clients do. A bit in the column of the starts would have cost an allocation on each request to a log with a producer.
 
-By reading, the removal of a key could create a summary too, and was never refused. It now has the limit of an update that sets one, unless it ends the log's timer or leaves no summary. The keys of forks stay removable, since deletes need that.
+By reading, the removal of a key could create a summary too, and was never refused. It now has the limit of an update that sets one, unless it ends the log's timer or leaves no summary. The keys of forks stay removable, since deletes need that. So do an expiry and a retention, which would delete data: the first version refused one beside another. Removing one of two can thus still add a summary, of about half of what such a log is charged.
 
 **Tests:** `LogIndexTest.firstOtherPropertyOfALogThatSharesItsSummaryIsNotCharged` and `SharedLogIndexScenarioTest.removalThatLeavesANewSummaryIsLimitedToo`.

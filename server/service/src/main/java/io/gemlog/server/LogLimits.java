@@ -15,16 +15,15 @@ import io.gemlog.replication.Primary;
 import io.gemlog.runtime.MemoryAccount;
 import io.gemlog.storage.Storage;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The limits that depend on the state of a log, and that a primary therefore enforces. */
 final class LogLimits {
   private static final List<String> CLIENT_SUMMARY_KEYS =
-      Stream.concat(
-              LifecycleProperties.KEYS.stream(),
-              Stream.of(PropertySummary.MEDIA_TYPE, PropertySummary.MEDIA_TYPE_PARAMETERS))
-          .toList();
+      List.of(
+          LifecycleProperties.CLOSED,
+          PropertySummary.MEDIA_TYPE,
+          PropertySummary.MEDIA_TYPE_PARAMETERS);
 
   private LogLimits() {}
 
@@ -95,8 +94,8 @@ final class LogLimits {
   }
 
   /**
-   * What remains of a shared summary may be a new one. The end of a timer frees more, and the keys
-   * of forks must be removable, since a delete may need that.
+   * What remains of a shared summary may be a new one. An expiry or a retention must be removable,
+   * since it deletes data, and so must the keys of forks, since a delete may need that.
    */
   private static boolean mayCreateSummaryByRemoval(LogChange.Append append, LogState before) {
     if (before.properties().matches(append.propertyUpdates().selectKeys(CLIENT_SUMMARY_KEYS))) {

@@ -66,6 +66,16 @@ final class SharedLogIndexScenarioTest extends ShardScenario {
   }
 
   @Test
+  void retentionBesideATtlCanBeRemoved() {
+    var retention = LogProperties.of(Map.of(LifecycleProperties.RETAIN_ENTRIES, "5"));
+    awaitResult(client.appendBatchIf("large/0", WriteCondition.NONE, List.of(), retention));
+    setExpiriesUntilRefused();
+    var removal = LogProperties.of(Map.of(LifecycleProperties.RETAIN_ENTRIES, ""));
+
+    awaitResult(client.appendBatchIf("large/0", WriteCondition.NONE, List.of(), removal));
+  }
+
+  @Test
   void expiriesOfTheLargeTenantLeaveTheReserve() {
     setExpiriesUntilRefused();
 
