@@ -90,8 +90,8 @@ paths:
         - name: Gemlog-Announced-Bytes
           in: header
           description: |
-            The body size of the producer's next append. An append that would create the log is
-            refused unless that fits the quotas too.
+            The body size of the producer's next append. An empty append that would create the log
+            is refused unless that fits the quotas too.
           schema: { $ref: "#/components/schemas/Number" }
       requestBody: { $ref: "#/components/requestBodies/Entries" }
       responses:

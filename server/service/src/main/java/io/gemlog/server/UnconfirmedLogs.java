@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the logs in which the salvages of a shard stored unconfirmed entries. Owned by the loop.
@@ -35,6 +36,10 @@ final class UnconfirmedLogs {
       return "";
     }
     List<LogName> stored = namesByLog.computeIfAbsent(log, this::findStoredNames);
+    if (stored == null) {
+      return "; a listing may show its unconfirmed entries in names with "
+          + UnconfirmedLogNames.INFIX;
+    }
     if (namesByLog.size() > MAX_CACHED_LOGS) {
       namesByLog.pollFirstEntry();
     }
@@ -50,12 +55,16 @@ final class UnconfirmedLogs {
         : description + "; a listing may show more names with " + UnconfirmedLogNames.INFIX;
   }
 
-  private List<LogName> findStoredNames(LogName log) {
+  /** Returns null if the state of a deleted name is unreadable. */
+  private @Nullable List<LogName> findStoredNames(LogName log) {
     List<LogName> names = new ArrayList<>();
     for (int salvageIndex = 0; salvageIndex < salvageCount; salvageIndex++) {
       for (int partIndex = 0; names.size() < MAX_LISTED_NAMES; partIndex++) {
         LogName name = UnconfirmedLogNames.createName(log, salvageIndex, partIndex, maxShardCount);
-        if (!storage.tryLoadLogState(name) || storage.getLogSequence(name) == 0) {
+        if (!storage.tryLoadLogState(name)) {
+          return null;
+        }
+        if (storage.getLogSequence(name) == 0) {
           break;
         }
         names.add(name);

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param key the log property that holds its position
  * @param sharedKey the property that applies until {@code key} exists, or the empty string. Servers
  *     without tokens, and those of release 0.1.0, store a producer under its id alone
- * @param announcedBytes the size of the producer's next append, or 0. An append that creates its
- *     log is refused unless those fit the quotas too. It needs version 4
+ * @param announcedBytes the size of the producer's next append, or 0. An empty append that creates
+ *     its log is refused unless those fit the quotas too. It needs version 4
  */
 public record Producer(
     String key, String sharedKey, long epoch, long sequence, long announcedBytes) {

@@ -228,6 +228,7 @@ public final class Recovering implements ReplicaRole {
     fetcher.fetchSegment(
         source,
         storage.getCommitSequence(),
+        storage::tryPrepareCommit,
         record -> {
           storage.storeRecord(record);
           storage.commitThrough(Math.min(record.sequence(), source.range().commit().sequence()));

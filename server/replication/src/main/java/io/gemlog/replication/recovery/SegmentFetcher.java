@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Reads the segments of one shard, one at a time, from this server or another. Owned by the loop.
@@ -54,6 +55,16 @@ final class SegmentFetcher {
    */
   void fetchSegment(
       Source source, long afterSequence, Consumer<ShardRecord> consumer, Runnable onComplete) {
+    fetchSegment(source, afterSequence, _ -> true, consumer, onComplete);
+  }
+
+  /** Also stops before a record that {@code admission} refuses. */
+  void fetchSegment(
+      Source source,
+      long afterSequence,
+      Predicate<ShardRecord> admission,
+      Consumer<ShardRecord> consumer,
+      Runnable onComplete) {
     if (afterSequence > highestSequence) {
       // Another segment may have supplied the damaged records.
       highestSequence = afterSequence;
@@ -71,8 +82,14 @@ final class SegmentFetcher {
           @Override
           public void onResult(List<ShardRecord> records) {
             if (!closed) {
-              records.forEach(consumer);
-              fetchSegment(source, records.getLast().sequence(), consumer, onComplete);
+              for (ShardRecord record : records) {
+                if (!admission.test(record)) {
+                  fetching = false;
+                  return;
+                }
+                consumer.accept(record);
+              }
+              fetchSegment(source, records.getLast().sequence(), admission, consumer, onComplete);
             }
           }
 

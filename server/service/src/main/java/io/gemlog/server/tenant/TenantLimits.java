@@ -108,6 +108,7 @@ public final class TenantLimits {
     Producer producer = write.order().producer();
     if (producer != null
         && producer.announcedBytes() > 0
+        && append.entries().count() == 0
         && (!before.exists() || ForkProperties.isStaged(before.properties()))) {
       // The announced append rewrites the producer's properties.
       return new Usage(

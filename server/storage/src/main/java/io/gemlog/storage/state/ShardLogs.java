@@ -191,7 +191,7 @@ public final class ShardLogs {
       try {
         row = readEvictedRow(deletedNames, fingerprint);
       } catch (IOException _) {
-        return; // Only a replay or a recovery has not loaded the row. Its commit reads again.
+        return; // Only a replay has not loaded the row. Its commit reads again.
       }
     }
     shared.pinnedRows.put(fingerprint, Optional.ofNullable(row));

@@ -64,6 +64,27 @@ final class UnreadableNamesRepairScenarioTest extends ShardScenario {
     assertRepairSurvivesReadErrors(witness);
   }
 
+  @Test
+  void recoveryFromAWitnessSurvives() {
+    deleteLogs();
+    runFor(ofSeconds(5));
+    SimulatedProcess process = backup2.getMachine().getProcess();
+    process.pause();
+    append("b");
+    waitForMembers(primary, backup1);
+    appendToLogs();
+    runFor(ofSeconds(1));
+    crash(primary, backup1);
+
+    backup2.getDisk().setAllReadsFailing(true);
+    process.resume();
+    runFor(ofSeconds(5));
+    backup2.getDisk().setAllReadsFailing(false);
+
+    assertThat(process.getFailure()).isNull();
+    assertThat(awaitResult(client.getLastEntryNumber(DELETED_LOGS.getLast()))).isEqualTo(2);
+  }
+
   private ClusterNode createWitnessWithSegmentRuns() {
     removeBackup2();
     deleteLogs();
