@@ -22,7 +22,7 @@ An independent tester of this fix (a model) got a first acknowledgment with thre
 
 ## What remains
 
-By reasoning, a backup can still learn of the commit first: if it has discarded its stream for lack of memory, or if the stream restarts, which names the commit point before the records. If the primary fails before that backup has the record, the writes that were pending at the change keep the previous count. That is one too low after a rise. After a fall it shows, as one too high, only if the count has risen again before the retry.
+A backup can still learn of the commit first: if it has discarded its stream for lack of memory, or if the stream restarts, which names the commit point before the records. If the primary fails before that backup has the record, the writes that were pending at the change keep the previous count. That is one too low after a rise. After a fall it shows, as one too high, only if the count has risen again before the retry. The expected failure `retryReportsThreeCopiesIfTheNextPrimaryMissedTheChangeOfTheCount` shows a restarted stream after a rise; the other cases are from reasoning.
 
 ## Cost
 

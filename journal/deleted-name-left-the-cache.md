@@ -7,5 +7,5 @@
 - **Rejected:** Keeping every admitted state, which the former expected failure demanded: the storage does not know when a request ends, so nothing would bound that. Delaying the commit: every role and recovery would need a retry.
 - **Cost:** On a replica with evicted names, one more probe for each record and each step of a request, and a map entry for each uncommitted creation.
 - **Later:** A tester of this fix (a model) stopped the last member during its recovery from a witness, which stored records without loading their states. It now repeats the fetch, as a follower does.
-- **What remains:** A replay at a start, a salvage and the rebuild of a replica still stop the server on such an error, and lose nothing.
+- **What remains:** A replay at a start, a salvage and the rebuild of a replica still stop the server on such an error, and lose nothing. The expected failure `DeletedNamesTest.readErrorDuringAReplayKeepsTheServerRunning` shows the first.
 - **Tests:** Five in `UnreadableDeletedNamesScenarioTest`, and `DeletedNamesTest.record*WithoutARead*`. `UnreadableNamesRepairScenarioTest` covers the three repairs and the recovery, and each case fails without its guard.

@@ -16,7 +16,7 @@ An earlier attempt gave up, since the process may have installed discarded versi
 | Both views trust the disk since the same incarnation | One of them has judged the disk without a replacement that the other knows. |
 | No configuration in the log names the process | It may be a member in a discarded one. A server that is none [already replaces](MH1-unawaited-server-halts.md) such replicas. |
 
-A server that fails one of these still halts, and its restart has the disk judged again. That takes a second fault: a replaced or restored disk, or a primary that ran through the rollback with an old view.
+A server that fails one of these still halts, and its restart has the disk judged again. That takes a second fault: a replaced or restored disk, or a primary that ran through the rollback with an old view. `serverThatRegisteredOnAReplacedDiskSurvivesTheForcedRecovery` is an expected failure.
 
 ## Wrong guesses
 

@@ -6,5 +6,5 @@
 - **Fix:** A second clock of the primary stops only for pauses, and for stalls of over 2 s. Each timer notes the difference of the two at the log's last access. A log also expires once it has been idle for its TTL and 10 s by the second clock. That never runs faster than real time, so no log expires early.
 - **Rejected:** Omitting the second stop after a short stall: the TTL would still run at half speed, and the retry of a refused access could find its log deleted. Replicating the second clock: a read waits for a change whose sample is at most 0.5 s old, which a commit of 800 ms never provides.
 - **Cost:** 8 bytes for each timer.
-- **Limit:** A new primary and an evicted timer resume from the first clock, so the log is then later by what the stalls had skipped.
+- **Limit:** A new primary and an evicted timer resume from the first clock, so the log is then later by what the stalls had skipped. The expected failure `slowCommitsDelayATtlByAtMostTenSecondsAcrossAFailover` shows that for a new primary.
 - **Tests:** `TtlFailoverScenarioTest.ttlRunsWhileSlowCommitsSucceed` and `slowCommitsDelayATtlByAtMostTenSecondsAfterEachAccess`, which failed before, and `logInUseOutlastsSlowCommitsAndAnOutageAmongThem`.

@@ -260,6 +260,40 @@ final class DeletedNamesTest {
     private static final long serialVersionUID = 1;
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a replay reads the state of an evicted name where it cannot fail",
+      withExceptions = StoppedServerError.class)
+  void readErrorDuringAReplayKeepsTheServerRunning() {
+    deleteLogs(0, NAME_COUNT);
+    fixture.appendEntries(0, getName(0), 1);
+    fixture.appendEntries(0, LIVE_LOG, 1);
+    ReadCounter reads = new ReadCounter();
+    // Only the lookups of evicted names fail, so that the start reaches the replay.
+    reads.readListener = () -> fixture.disk.setAllReadsFailing(isInFindRow());
+    fixture.diskWrapper = reads::wrapDisk;
+    fixture.machine.losePower();
+
+    fixture.start();
+    reads.readListener = () -> fixture.disk.setAllReadsFailing(false);
+
+    var failure = fixture.machine.getProcess().getFailure();
+    if (failure != null) {
+      assertThat(failure).hasMessageContaining("can read neither copy of a page");
+      throw new StoppedServerError();
+    }
+    fixture.assertEntries(0, getName(0), 1, 1);
+  }
+
+  private static boolean isInFindRow() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("findRow")));
+  }
+
+  private static final class StoppedServerError extends AssertionError {
+    private static final long serialVersionUID = 1;
+  }
+
   /** Deletes each log at the entry number of its index, and waits for the eviction. */
   private void deleteLogs(int startIndex, int endIndex) {
     for (int index = startIndex; index < endIndex; index++) {

@@ -1,6 +1,7 @@
 package io.gemlog.verification.scenario.clock;
 
 import static io.gemlog.protocol.LifecycleProperties.TTL_SECONDS;
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -13,6 +14,7 @@ import io.gemlog.protocol.shard.Change;
 import io.gemlog.protocol.shard.LogChange;
 import io.gemlog.simulation.Delay;
 import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.scenario.OpenBugError;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.Map;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A TTL continues across changes of the primary. Reading a log's state does not restart it. */
 final class TtlFailoverScenarioTest extends ShardScenario {
@@ -96,6 +99,26 @@ final class TtlFailoverScenarioTest extends ShardScenario {
       awaitResult(client.append("other", encode("a")));
       assertEntries("a");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new primary does not know the time that short stalls have skipped",
+      withExceptions = OpenBugError.class)
+  void slowCommitsDelayATtlByAtMostTenSecondsAcrossAFailover() {
+    cluster.getServers().forEach(server -> server.getDisk().setLatency(Delay.ofMillis(800, 900)));
+    appendToOtherLog(TTL.multipliedBy(3).dividedBy(4));
+    long failoverNanos = simulation.getNowNanos();
+    failOver(getMembers().get(1));
+    awaitResult(client.append("other", encode("a")));
+    // An outage stops the TTL for twice its duration.
+    Duration outage = Duration.ofNanos(simulation.getNowNanos() - failoverNanos);
+    assertThat(outage).isLessThan(ofSeconds(10));
+
+    appendToOtherLog(TTL.plusSeconds(10 + 3).plus(outage.multipliedBy(2)).minus(getIdleTime()));
+
+    boolean exists = awaitResult(client.getState(LOG)).exists();
+    checkOpenBug(() -> assertThat(exists).isFalse());
   }
 
   private void appendToOtherLog(Duration duration) {

@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.controller;
 
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,10 +9,12 @@ import io.gemlog.protocol.message.SessionMessage.ViewUpdate;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.cluster.ClusterNode;
 import io.gemlog.verification.scenario.DiskExchangeScenario;
+import io.gemlog.verification.scenario.OpenBugError;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A running server has a view with decisions that rolled-back controllers do not continue. */
 final class DiscardedViewScenarioTest extends DiskExchangeScenario {
@@ -70,6 +73,26 @@ final class DiscardedViewScenarioTest extends DiskExchangeScenario {
     forceRecovery(spare);
 
     assertThat(process.getFailure()).hasMessageContaining("was superseded");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a registration on a replaced disk is not repeated in the adopted view",
+      withExceptions = OpenBugError.class)
+  void serverThatRegisteredOnAReplacedDiskSurvivesTheForcedRecovery() {
+    rollBackControllers();
+    wipe(spare);
+    startNodes(List.of(spare));
+    var process = spare.getMachine().getProcess();
+    assertThat(process.getFailure()).isNull();
+
+    forceRecovery(spare);
+
+    var failure = process.getFailure();
+    if (failure != null) {
+      assertThat(failure).hasMessageContaining("was superseded");
+    }
+    checkOpenBug(() -> assertThat(failure).isNull());
   }
 
   /** Stops all servers, of which {@code primary} and {@code backup1} have the latest view. */

@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.controller;
 
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,10 +8,12 @@ import io.gemlog.protocol.cluster.ClusterStatus.BlockedShard;
 import io.gemlog.runtime.Settings;
 import io.gemlog.simulation.SimulatedDisk.Snapshot;
 import io.gemlog.verification.scenario.ClusterScenario;
+import io.gemlog.verification.scenario.OpenBugError;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A power cut has cost a disk, and the operator has reopened only one of its two shards. */
 final class EarlierLostViewScenarioTest extends ClusterScenario {
@@ -75,6 +78,35 @@ final class EarlierLostViewScenarioTest extends ClusterScenario {
     runFor(ofSeconds(30));
 
     assertThat(listBlockedShards()).containsExactly(0, 1);
+  }
+
+  /** The controllers pass the index of the servers' views, so no forced recovery follows. */
+  @Test
+  @ExpectedToFail(
+      value = "the controllers fence the reopened configuration for the same lost view",
+      withExceptions = OpenBugError.class)
+  void rollbackWithoutAForcedRecoveryBlocksOnlyTheOtherShard() {
+    loseDiskInPowerCut();
+    List<Snapshot> oldDisks = copyControllerDisks();
+    awaitResult(cluster.getAdmin().reopen(0));
+    runFor(ofSeconds(10));
+    assertThat(listBlockedShards()).containsExactly(1);
+    powerOffAndRollBack(oldDisks);
+    cluster.getControllers().forEach(this::restart);
+    cluster.addServer();
+    for (int count = 0; count < 10; count++) {
+      runFor(ofSeconds(3));
+      crash(cluster.getServers().getLast());
+      restart(cluster.getServers().getLast());
+    }
+
+    restartNodes();
+
+    List<BlockedShard> blocked = awaitResult(cluster.getAdmin().getStatus()).blockedShards();
+    assertThat(blocked)
+        .allMatch(shard -> shard.command().equals("gemlog admin reopen " + shard.shard()))
+        .anyMatch(shard -> shard.shard() == 1);
+    checkOpenBug(() -> assertThat(blocked).extracting(BlockedShard::shard).containsExactly(1));
   }
 
   private void powerOffAndRollBack(List<Snapshot> controllerDisks) {

@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.log;
 
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +8,9 @@ import io.gemlog.client.Acknowledgment;
 import io.gemlog.client.RejectedException;
 import io.gemlog.protocol.Limits;
 import io.gemlog.protocol.LogProperties;
+import io.gemlog.protocol.Retention;
 import io.gemlog.protocol.WriteCondition;
+import io.gemlog.verification.scenario.OpenBugError;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pipelined writes of a distant client to a log that has no room for another key. */
 final class PropertyLimitScenarioTest extends ShardScenario {
@@ -59,6 +63,31 @@ final class PropertyLimitScenarioTest extends ShardScenario {
     assertFails(refused, RejectedException.class);
     assertEntryNumber(removal, 2);
     assertEntryNumber(addition, 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a retention counts against the limit of properties",
+      withExceptions = OpenBugError.class)
+  void logAtItsLimitOfPropertiesAcceptsARetention() {
+    // Each refusal halves valueBytes, until no further key fits.
+    for (int valueBytes = VALUE_BYTES, index = 0; valueBytes > 0; index++) {
+      if (!tryUpdateProperty("filler-" + index, "v".repeat(valueBytes))) {
+        valueBytes /= 2;
+      }
+    }
+
+    var retention = client.setRetention(LOG, Retention.ofEntries(1_000_000));
+    Throwable failure = awaitResult(retention.handle((_, error) -> error));
+
+    if (failure != null) {
+      assertThat(failure).hasMessageContaining("limit of " + Limits.MAX_LOG_PROPERTIES_BYTES);
+    }
+    checkOpenBug(() -> assertThat(failure).isNull());
+  }
+
+  private boolean tryUpdateProperty(String key, String value) {
+    return awaitResult(submitProperty(key, value).handle((_, failure) -> failure == null));
   }
 
   private CompletableFuture<Acknowledgment> appendWithProperty(String key, String value) {

@@ -1,5 +1,6 @@
 package io.gemlog.verification.scenario.membership;
 
+import static io.gemlog.verification.scenario.OpenBugError.checkOpenBug;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,16 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gemlog.client.Acknowledgment;
 import io.gemlog.protocol.message.ClientMessage.WriteResult;
 import io.gemlog.protocol.message.PeerMessage.Acknowledge;
+import io.gemlog.protocol.message.PeerMessage.Commit;
 import io.gemlog.protocol.message.PeerMessage.Replicate;
 import io.gemlog.protocol.message.PeerMessage.RequestStream;
+import io.gemlog.protocol.message.PeerMessage.StartStream;
 import io.gemlog.protocol.shard.Change;
 import io.gemlog.verification.cluster.ClusterNode;
+import io.gemlog.verification.scenario.OpenBugError;
 import io.gemlog.verification.scenario.ShardScenario;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shard has had two copies, and has regained the third as a witness. */
 final class RetryCopyCountScenarioTest extends ShardScenario {
@@ -164,6 +169,37 @@ final class RetryCopyCountScenarioTest extends ShardScenario {
         () -> getConfiguration().members().size() == 1 && getConfiguration().getCopyCount() == 3);
 
     assertThat(awaitRetry(append).copyCount()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restarted stream names the commit point before the record of the count",
+      withExceptions = OpenBugError.class)
+  void retryReportsThreeCopiesIfTheNextPrimaryMissedTheChangeOfTheCount() {
+    var responses = messages.select(WriteResult.class).drop();
+    var acknowledgments = messages.select(Acknowledge.class).from(backup1).drop();
+    var append = client.append(LOG, encode("c"));
+    waitUntil(acknowledgments::wasSent);
+    addWitness();
+    messages
+        .select(Replicate.class)
+        .from(primary)
+        .where(message -> message.record().change() instanceof Change.CopyCount)
+        .drop();
+    messages.select(Commit.class).from(primary).drop();
+    acknowledgments.stopDropping();
+    waitUntil(responses::wasSent);
+    assertThat(responses.getSent().getFirst().copyCount()).isEqualTo(3);
+    var restarts = messages.select(StartStream.class).from(primary).to(backup1);
+    network.resetConnections(primary.getMachine(), backup1.getMachine());
+    waitUntil(restarts::wasSent);
+    runFor(ofMillis(10));
+    replacePrimary();
+
+    Acknowledgment retry = awaitRetry(append);
+
+    assertThat(retry).isIn(new Acknowledgment(3, 3, 2), new Acknowledgment(3, 3, 3));
+    checkOpenBug(() -> assertThat(retry.copyCount()).isEqualTo(3));
   }
 
   private void addWitness() {
