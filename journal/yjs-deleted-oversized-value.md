@@ -8,5 +8,6 @@
 - **Cost:** The log has no earlier version with that value, or with other deleted content of its transaction.
 - **The same with a quota:** The tester then showed that a value which `max-bytes` had refused was sent again after its deletion, until a reload. The sender now compares the documents after that refusal too, and sends the difference as one update. With `gc: false` or an `UndoManager` the value stays in it, since a higher quota can still save it.
 - **What failed:** The first fix for the quota omitted the deleted content of the refused batch alone. A tester of it (a model) replaced a saved value twice, and both were refused. The first replacement was then appended without its content, but with its deletion of the saved value.
-- **What remains:** By reading, two successive replacements of over 10 MiB each have that effect, as they had with gc before.
-- **Tests:** "a value that a quota has refused", "a refused replacement" and "without gc, only a deleted value" in `yjs-backlog.test.ts`, and "a deleted value of 11 MiB" in `yjs-stored-changes.test.ts`.
+- **What remains:** Two successive replacements of over 10 MiB each have that effect, as they had with gc before. If both precede the first refusal of a connected provider, a `flush()` between them also resolves.
+- **An attempt at that:** Omitting no deleted content while a queued transaction is too large even without its own. That kept the value of a connected provider, and its `flush()` stayed pending. It failed for replacements from before `connect()`: there Yjs has already collected the first one, and the split of the difference appends its empty item, which deletes the saved value. By reading, a reload takes that path too, so the change was dropped. The split would have to hold back every struct from that item on, without forming a part that no later deletion can shrink.
+- **Tests:** "a value that a quota has refused", "a refused replacement" and "without gc, only a deleted value" in `yjs-backlog.test.ts`, and "a deleted value of 11 MiB" in `yjs-stored-changes.test.ts`. The expected failures are "if a saved value is replaced twice" and "if a value over the quota is deleted" in `yjs-backlog.test.ts`.

@@ -6,5 +6,6 @@
 - **Fix:** A provider that finds such a record after its load takes it only once a read has shown that its log still exists.
 - **Rejected:** Keeping such records at a deletion. Those that a later page had bound to the deleted log would then store that document again.
 - **What remains:** A new offline page that finds records of both kinds shows them as one document, and ends with `deleted`. Its `Y.Doc` still has the content.
+- **An attempt at that:** Making such a page wait for the same read. The edits then survived the deletion. But an offline page cannot know of a deletion, so it also hid them in a document that still exists, until it was online. The change was dropped. A fix must show them and keep their records, which the page's checkpoint now replaces.
 - **Cost:** One read. An offline tab does not show those edits until it is online.
-- **Test:** "an open tab keeps the edit of a tab that never loaded" in `yjs-stored-changes.test.ts`.
+- **Test:** "an open tab keeps the edit of a tab that never loaded" in `yjs-stored-changes.test.ts`. The expected failure there is "if a new offline page finds".

@@ -1,6 +1,7 @@
-import { afterAll, beforeAll, expect, test, vi } from "vitest";
-import { openClient } from "./client-fixtures.js";
+import { afterAll, beforeAll, describe, expect, test, vi } from "vitest";
+import { openClient, openProxiedClient } from "./client-fixtures.js";
 import { Cluster } from "./cluster.js";
+import { isAppend } from "./fault-proxy.js";
 
 let cluster: Cluster;
 let url: string;
@@ -164,4 +165,49 @@ test("an append that a quota refuses neither creates a log nor discards an unfin
 
   await sendRequest("DELETE", "quota?prefix=refused/");
   expect(await client.fork(source, "refused/fork")).toBe(8);
+});
+
+// See journal/refused-append-discarded-a-fork.md.
+describe("if the first append to the name of an unfinished fork is aborted after its registration", () => {
+  let outcome: { logStatus: number; forkResult: unknown };
+
+  test("the append fails", async () => {
+    const options = { getToken: () => owner };
+    const client = openClient(url, options);
+    const [source, log] = ["aborted-source", "aborted/fork"];
+    for (let index = 0; index < 8; index++) {
+      await client.append(source, new Uint8Array(600_000));
+    }
+    // The first page exceeds this rate, so the second is refused.
+    await sendRequest("PUT", "quota?prefix=aborted/&bytesPerSecond=1000");
+    expect(await fetchStatus("PUT", log, { source })).toBe(429);
+    await sendRequest("DELETE", "quota?prefix=aborted/");
+    expect(await fetchStatus("HEAD", log)).toBe(404);
+    const { proxy, client: writer } = await openProxiedClient(url, options);
+    const controller = new AbortController();
+    const abortAppend: typeof isAppend = (head) => {
+      if (isAppend(head)) {
+        controller.abort();
+        proxy.injectFault("drop-request", abortAppend); // For a hedged copy.
+      }
+      return isAppend(head);
+    };
+    proxy.injectFault("drop-request", abortAppend);
+
+    await expect(
+      writer.append(log, "own", { signal: controller.signal }),
+    ).rejects.toThrow();
+
+    expect(controller.signal.aborted).toBe(true);
+    outcome = {
+      logStatus: await fetchStatus("HEAD", log),
+      forkResult: await client
+        .fork(source, log)
+        .catch((error: unknown) => error),
+    };
+  }, 120_000);
+
+  test.fails("the name has no log, and the fork can be repeated", () => {
+    expect(outcome).toEqual({ logStatus: 404, forkResult: 8 });
+  });
 });

@@ -1,5 +1,14 @@
+import { RejectedError } from "@gemlog/client";
 import type { GemlogProvider } from "@gemlog/client/yjs";
-import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import {
+  afterAll,
+  beforeAll,
+  describe,
+  expect,
+  onTestFinished,
+  test,
+  vi,
+} from "vitest";
 import * as Y from "yjs";
 import { encodeEntry } from "../../client/browser/src/yjs/entry-format.js";
 import { openClient, openProxiedClient, pollValue } from "./client-fixtures.js";
@@ -365,3 +374,114 @@ test("a refused replacement leaves the saved value, although a later one has del
   await pollValue(() => sizes).toContain(1_500_000);
   expect(sizes).not.toContain(undefined);
 });
+
+/** Resolves after `count` refusals with `code`. Of two, the second is of an append that began after this call. */
+function waitForRefusals(
+  provider: GemlogProvider,
+  code: string,
+  count: number,
+): Promise<void> {
+  const refusals = new Set<Error>();
+  const previous = provider.error;
+  return new Promise((resolve) =>
+    provider.on("connection-error", (error) => {
+      if (
+        error !== previous &&
+        "code" in error &&
+        error.code === code &&
+        refusals.add(error).size === count
+      ) {
+        resolve();
+      }
+    }),
+  );
+}
+
+// See journal/yjs-deleted-oversized-value.md.
+describe.each(["in one task", "around a refusal", "while disconnected"])(
+  "if a saved value is replaced twice by 11 MiB %s",
+  (timing) => {
+    let storedSizeBytes: number | undefined;
+    let isFlushed = false;
+
+    test("the provider is `too-large`", async () => {
+      const log = `replaced-twice-${timing.replaceAll(" ", "-")}`;
+      const { provider, doc } = await loadEditor(openClient(url), log);
+      const images = doc.getMap("images");
+      images.set("photo", new Uint8Array(1));
+      await provider.flush();
+      if (timing === "while disconnected") {
+        provider.disconnect();
+      }
+      images.set("photo", new Uint8Array(11 << 20));
+      provider.flush().then(
+        () => (isFlushed = true),
+        () => undefined,
+      );
+      if (timing === "around a refusal") {
+        await waitForRefusals(provider, "too-large", 1);
+      }
+
+      images.set("photo", new Uint8Array(11 << 20));
+      provider.connect();
+
+      await waitForRefusals(provider, "too-large", 2);
+      const reader = await loadEditor(openClient(url), log);
+      storedSizeBytes = reader.doc
+        .getMap<Uint8Array>("images")
+        .get("photo")?.length;
+    }, 120_000);
+
+    test.fails("the log keeps the saved value", () => {
+      expect(storedSizeBytes).toBe(1);
+    });
+
+    (timing === "in one task" ? test.fails : test)(
+      "a flush between the replacements stays pending",
+      () => {
+        expect(isFlushed).toBe(false);
+      },
+    );
+  },
+);
+
+describe.each([{ undoable: false }, { undoable: true }])(
+  "if a value over the quota is deleted, with undoable=$undoable",
+  ({ undoable }) => {
+    let storedText: string;
+
+    test("the provider tries to save a later edit", async () => {
+      const log = `over-quota-${undoable}`;
+      const client = openClient(url);
+      const append = client.append.bind(client);
+      // A server's quota is approximate, so it might accept the value.
+      vi.spyOn(client, "append").mockImplementation((target, data, options) =>
+        data.length > 1_000_000
+          ? Promise.reject(new RejectedError("quota-exceeded", "injected"))
+          : append(target, data, options),
+      );
+      const { provider, doc, saveText } = await loadEditor(client, log);
+      const images = doc.getMap("images");
+      if (undoable) {
+        new Y.UndoManager(images);
+      }
+      await saveText("first");
+      images.set("photo", new Uint8Array(2_000_000));
+      await waitForRefusals(provider, "quota-exceeded", 1);
+
+      images.delete("photo");
+
+      await Promise.race([
+        saveText(" later"),
+        waitForRefusals(provider, "quota-exceeded", 2),
+      ]);
+      storedText = (await loadEditor(openClient(url), log)).getText();
+      expect(storedText).toMatch(/^first/);
+    }, 120_000);
+
+    // An UndoManager retains the value, so each append has it.
+    (undoable ? test.fails : test)("the log has that edit", () => {
+      expect(storedText).toBe("first later");
+    });
+  },
+);

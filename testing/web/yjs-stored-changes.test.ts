@@ -838,3 +838,52 @@ test.each([{ isDeleted: false }, { isDeleted: true }])(
     expect((await loadRoot(prefix)).getText()).toContain("new");
   },
 );
+
+// See journal/yjs-records-of-an-unloaded-document.md.
+describe.each([{ isDeleted: false }, { isDeleted: true }])(
+  "if a new offline page finds the edits of a loaded and of a never loaded page, with isDeleted=$isDeleted",
+  ({ isDeleted }) => {
+    let storedText: string;
+
+    test("it shows the document, and reports any deletion once it is online", async () => {
+      const prefix = `mixed-records-${isDeleted}/`;
+      const { proxy, tab, page, disconnect } = await saveDocument(prefix);
+      await pollValue(() => countRecords(tab, prefix)).toBe(0);
+      await disconnect();
+      if (isDeleted) {
+        await openClient(url).delete(`${prefix}root`);
+        await (await loadRoot(prefix)).saveText("recreated");
+      }
+      const otherTab = await openTab();
+      const other = await reopenWorkspace(otherTab, proxy, prefix);
+      await other.waitForState({ isOffline: true });
+      await other.appendText("new");
+      await countRecords(otherTab, prefix); // Waits for the writes.
+      await otherTab.reload();
+      await page.appendText(" old");
+      await countRecords(tab, prefix);
+      const next = await reopenWorkspace(tab, proxy, prefix);
+      await next.waitForState({
+        texts: { root: expect.stringContaining("saved old") },
+      });
+      expect((await next.getState()).texts.root).toContain("new");
+
+      proxy.setOnline(true);
+
+      await next.waitForState(
+        isDeleted ? { errorCode: "deleted" } : { saveState: "saved" },
+      );
+      await countRecords(tab, prefix);
+      await flushUnopened(otherTab, proxy, prefix);
+      storedText = (await loadRoot(prefix)).getText();
+      expect(storedText.includes("old")).toBe(!isDeleted);
+    });
+
+    (isDeleted ? test.fails : test)(
+      "the log gets the edit of the never loaded page",
+      () => {
+        expect(storedText).toContain("new");
+      },
+    );
+  },
+);

@@ -1,8 +1,16 @@
 /** A change that only a snapshot has reaches the log only if an edit depends on it. */
 
-import type { GemlogClient } from "@gemlog/client";
+import { RejectedError, type GemlogClient } from "@gemlog/client";
 import type { Page } from "playwright-core";
-import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import {
+  afterAll,
+  beforeAll,
+  describe,
+  expect,
+  onTestFinished,
+  test,
+  vi,
+} from "vitest";
 import * as Y from "yjs";
 import { encodeEntry } from "../../client/browser/src/yjs/entry-format.js";
 import { encodeState } from "../../client/browser/src/yjs/snapshot-format.js";
@@ -811,3 +819,36 @@ test.each(["parent", "tombstone"])(
     expect(body.toJSON()).toBe("one two");
   },
 );
+
+// See journal/yjs-snapshot-with-other-values.md.
+describe("if a log is trimmed through an unconfirmed snapshot, and a later one contradicts a retained entry", () => {
+  let savedText: string | undefined;
+
+  test("the check of the later one ends", async () => {
+    const log = "unconfirmed-base";
+    const author = await loadDocument(log);
+    const { client } = author.provider;
+    await author.saveText("one");
+    await putSnapshot(client, log, author.doc);
+    await author.saveText(" two");
+    author.provider.destroy();
+    await client.trim(log, 2);
+    const other = Object.assign(new Y.Doc(), { clientID: author.doc.clientID });
+    other.getText().insert(0, "one bad");
+    await putSnapshot(client, log, other);
+
+    const { provider, getText } = await loadDocument(log);
+
+    await pollValue(
+      () =>
+        provider.saveState === "saved" ||
+        (provider.error instanceof RejectedError &&
+          ["wrong-snapshot", "incomplete"].includes(provider.error.code)),
+    ).toBe(true);
+    savedText = provider.saveState === "saved" ? getText() : undefined;
+  });
+
+  test.fails("its text is not `saved`", () => {
+    expect(savedText).not.toBe("one bad");
+  });
+});
