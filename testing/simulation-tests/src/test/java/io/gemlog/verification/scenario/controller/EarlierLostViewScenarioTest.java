@@ -59,13 +59,21 @@ final class EarlierLostViewScenarioTest extends ClusterScenario {
     assertThat(listBlockedShards()).isEmpty();
   }
 
-  /** The server may have continued the reopened shard alone on its second disk. */
-  @Test
-  void secondLostDiskBlocksTheReopenedShardAgain() {
+  /**
+   * The server may have continued the reopened shard alone on the disk that it loses last. With
+   * {@code replacesSecondDisk}, that is its third, and both histories distrust the second.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondLostDiskBlocksTheReopenedShardAgain(boolean replacesSecondDisk) {
     loseDiskInPowerCut();
     List<Snapshot> oldDisks = copyControllerDisks();
     awaitResult(cluster.getAdmin().reopen(0));
     runFor(ofSeconds(10));
+    if (replacesSecondDisk) {
+      wipe(cluster.getServer(1));
+      restartNodes();
+    }
 
     powerOffAndRollBack(oldDisks);
     wipe(cluster.getServer(1));
