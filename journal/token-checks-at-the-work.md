@@ -28,4 +28,4 @@ With credentials, an HTTP write has 18 bytes more and its subject, and the prima
 
 ## What remains
 
-A shard's members that are cut off together cannot know of a revocation, so it reports no success. If both clocks of a suspended machine stand still, the gateway learns of a revocation as above, but for up to 2 s it can serve reads to a token that expired meanwhile.
+A shard's members that are cut off together cannot know of a revocation, so it reports no success. The reproduction script of that cut treats exit status 4 as a failure of its harness. A copy that accepts it, and still rejects an append after a reported success, passes; the token works until the cut heals. If both clocks of a suspended machine stand still, the gateway learns of a revocation as above, but for up to 2 s it can serve reads to a token that expired meanwhile.
