@@ -4,7 +4,7 @@
 
 ## A pause under 150,000 appends/s
 
-This is the [command without reads](../docs/performance.md#a-server-pauses-at-peak-load), with a warm-up of 20 s. Times are in milliseconds.
+This is the [command without reads](figures-of-0-4-builds.md#a-server-pauses-at-peak-load), with a warm-up of 20 s. Times are in milliseconds.
 
 | Figure | `92e86470` | `a10fb33d` |
 |---|---|---|

@@ -24,7 +24,7 @@ The plan was to refuse live reads and presence while the gateway lags. A log of 
 | A tab waits for another server's answer | 4,756 | 3,494 | 60,100 | 0.5; 12 |
 | Reports of progress, and the deliveries' share | 4,851, 4,997 | 2,958, 1,273 | 72,927, 50,288 | 1.2; 15, 0.4; 3.0 |
 
-[On an idle machine](../docs/performance.md#browser-tabs), with all changes and all four servers on one core, the 5,000 tabs connected and the median save took 0.4 s. With `92e86470`, 533 to 918 connected, and it took 33 to 43 s.
+[On an idle machine](figures-of-0-4-builds.md#browser-tabs), with all changes and all four servers on one core, the 5,000 tabs connected and the median save took 0.4 s. With `92e86470`, 533 to 918 connected, and it took 33 to 43 s.
 
 With 100 real clients, a pause of all four servers for 2 s caused 0 to 5 changes of server in four trials, against 200 in each of two before.
 

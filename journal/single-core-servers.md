@@ -77,7 +77,7 @@ The latencies are mostly noise. In the calmest seconds, the p99 rose from 13 to 
 
 ## Final figures
 
-[Performance](../docs/performance.md#browser-tabs) has the runs with real providers on an idle machine. Against `92e86470`, the servers' CPU time under 3,000 tabs fell from 3.5 to 2.9 cores, but the delivery p99 did not improve: 75 ms against 66 in the median, and 31 for Hocuspocus. The 12 to 25 ms of the calm seconds above, with the lighter generator, thus do not carry over to a whole minute with real tabs.
+[Performance](figures-of-0-4-builds.md#browser-tabs) has the runs with real providers on an idle machine. Against `92e86470`, the servers' CPU time under 3,000 tabs fell from 3.5 to 2.9 cores, but the delivery p99 did not improve: 75 ms against 66 in the median, and 31 for Hocuspocus. The 12 to 25 ms of the calm seconds above, with the lighter generator, thus do not carry over to a whole minute with real tabs.
 
 **A pause under 1,000 tabs became slower in the median,** 224 ms against 119 for the longest save. These were the candidates, which [later runs](idle-viewers-in-a-failover.md) compared:
 
