@@ -2,12 +2,13 @@ package io.gemlog.client;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The forks of one client that have lost a page to overload while others stored theirs. Each waits
@@ -23,6 +24,11 @@ final class ForkBacklog<F> {
   private final Set<F> copyingForks = new HashSet<>();
 
   private final Map<F, Waiter> waitersByFork = new LinkedHashMap<>();
+
+  /** A resumed fork can end at once and resume the next, so only the outermost call runs these. */
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+  private boolean runningTasks;
 
   synchronized void markCopying(F fork) {
     copyingForks.add(fork);
@@ -43,7 +49,6 @@ final class ForkBacklog<F> {
    * refused for overload, no progress is left to wait for, and all waiters fail.
    */
   void removeFork(F fork, boolean overloaded) {
-    List<Runnable> tasks = new ArrayList<>();
     synchronized (this) {
       waitersByFork.remove(fork);
       if (!copyingForks.remove(fork) || waitersByFork.isEmpty()) {
@@ -57,7 +62,18 @@ final class ForkBacklog<F> {
         waitersByFork.values().forEach(waiter -> tasks.add(waiter.failure()));
         waitersByFork.clear();
       }
+      if (runningTasks) {
+        return;
+      }
+      runningTasks = true;
     }
-    tasks.forEach(Runnable::run);
+    for (Runnable task = pollTask(); task != null; task = pollTask()) {
+      task.run();
+    }
+  }
+
+  private synchronized @Nullable Runnable pollTask() {
+    runningTasks = !tasks.isEmpty();
+    return tasks.poll();
   }
 }

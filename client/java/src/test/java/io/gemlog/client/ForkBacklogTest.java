@@ -44,6 +44,26 @@ final class ForkBacklogTest {
     assertThat(events).containsExactly("resume 2");
   }
 
+  @Test
+  void waitersThatFailAsTheyResumeAllEnd() {
+    int endIndex = 100_000;
+    for (int index = 3; index < endIndex; index++) {
+      int fork = index;
+      Runnable resumption =
+          () -> {
+            events.add("resume " + fork);
+            backlog.removeFork(fork, /* overloaded= */ false);
+          };
+      assertThat(backlog.tryDefer(fork, resumption, () -> events.add("fail " + fork))).isTrue();
+    }
+
+    for (int index = 0; index < 3; index++) {
+      backlog.removeFork(index, /* overloaded= */ false);
+    }
+
+    assertThat(events).hasSize(endIndex - 1).last().isEqualTo("resume " + (endIndex - 1));
+  }
+
   private boolean tryDefer(int index) {
     return backlog.tryDefer(
         index, () -> events.add("resume " + index), () -> events.add("fail " + index));
