@@ -110,6 +110,8 @@ One entry for each design decision, with the options, their measurements and the
 
 - [Baseline](baseline.md)
 - [Figures of earlier builds](earlier-figures.md)
+- [Figures of the builds before 0.4.0](figures-of-0-4-builds.md)
+- [The final checks of 0.4.0](final-checks-of-0-4.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-0-4-fixes.md)
 - [A fair comparison with BookKeeper](peer-comparison.md)
 - [The load generator and its checker](benchmark-method.md)

@@ -1,0 +1,3 @@
+# The final checks of 0.4.0
+
+## Simulator
