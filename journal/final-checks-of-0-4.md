@@ -41,3 +41,21 @@ All 97 controls pass on `51b8d9c6`. At a load average of about 100, 94 of the 97
 - That of the crash beside a cut link failed in its setup, which found a shard without three members. It passed on a quieter machine.
 - That of the import beside small appends had 42% of those fail, on ten cores that it shared with five other clusters and the simulator. On a quieter machine none failed.
 - That of the cut-off revocation passes only as an [adapted copy](token-checks-at-the-work.md), which the tester of the promises checked. A stricter copy also gets 401 once the cut has healed.
+
+## The disturbed series
+
+The first three pairs of the [pause at peak load](../docs/performance.md#with-all-reads-and-deliveries) ran on a host that withheld 10%, 5% and 4% of the CPU time from `92e86470`, and 21%, 3% and 3% from `09b7816b`. So three more were run. Times are in milliseconds.
+
+A dash is a run that had no result after 240 s, for a reason that was not traced. The others took 65 to 85 s.
+
+| Figure | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Longest save in the pause; the target is 50 | 8,847, 618, – | **–, 80, 101** |
+| Longest save while the server returns; 30 | 9,117, 1,667, – | **–, 385, 139** |
+| Failed saves; 0 | 10,150, 34,838, – | **–, 0, 0** |
+| Other failed operations; 0 | 301,139, 1,164,432, – | **–, 0, 0** |
+| Longest delivery | 12,452, 3,932, – | –, 483, 324 |
+| Longest read | 12,190, 4,850, – | –, 1,712, 1,425 |
+| Save p99 during the pause | 6,292, 453, – | –, 43, 47 |
+| Save p99 in the 5 s before it; 10 | 4,817, 48, – | –, 23, 26 |
+| Times that a shard lost a healthy member | 4, 240, – | –, 120, 120 |
